@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** [Two exemptions](bug-some-files-of-0-3-0-are-refused.md) were too wide: any capitals before a word, and a remark anywhere after an offset.
 - **Fix:** The capitals must follow a bracket and not end in ST or DT. A remark counts after `local`, [or after a word of conversion or season](bug-title-remark-overrides-stated-zone.md).
 - **Cost:** `Times are in EXACT minutes` is refused.
-- **Test:** `tests/csv_files/test_ambiguous_files.py::test_zone_within_a_sentence_is_not_ignored`
+- **Test:** `tests/csv_files/test_time_zones.py::test_text_that_may_name_a_zone_needs_the_option`. [Titles are no longer interpreted](csv-titles.md).

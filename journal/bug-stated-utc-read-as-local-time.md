@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** Each of those patterns matches only its own form. `TZ` must have every offset that the file states.
 - **What failed first:** Ending a statement at its cell was rejected: `Time zone,UTC offset,-7` and `UTC+1, no DST` span cells.
 - **Cost:** A title with offsets of two zones is [refused under any `TZ`](bug-some-files-of-0-3-0-are-refused.md).
-- **Test:** `tests/csv_files/test_ambiguous_files.py::test_other_words_of_a_title_leave_its_offset_unchanged`, `tests/csv_files/test_ambiguous_files.py::test_row_of_units_leaves_the_offset_of_a_heading_unchanged`, `tests/csv_files/test_ambiguous_files.py::test_local_zone_must_have_every_stated_offset`
+- **Test:** `tests/csv_files/test_ambiguous_files.py::test_row_of_units_leaves_the_offset_of_a_heading_unchanged`, `tests/csv_files/test_time_zones.py::test_text_that_may_name_a_zone_needs_the_option`. [Titles are no longer interpreted](csv-titles.md).

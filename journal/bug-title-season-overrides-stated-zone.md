@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** It counts only if its phrase is all that separates the two, as in `UTC converted to local time` or `Time zone: UTC (in summer local time is UTC+1)`. Any other title with such a word and two offsets is refused.
 - **What failed first:** Rejected on paper: reading those titles at the first offset, which misreads a conversion in other words.
 - **Cost:** Release 0.3.0 accepts these files. They now need the zone in the column's heading, or a title with one offset.
-- **Test:** `tests/csv_files/test_ambiguous_files.py::test_unrelated_season_or_adjustment_is_no_conversion`
+- **Test:** `tests/csv_files/test_time_zones.py::test_text_that_may_name_a_zone_needs_the_option`. [Titles are no longer interpreted](csv-titles.md).

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `in`, `to`, `as`, `from` or `local` anywhere before the remark counted as a conversion.
 - **Fix:** A preposition counts only directly before `local`, and `local` alone only before the offset. Words such as `converted` and `summer` still count anywhere.
 - **Cost:** A conversion in other words is read at the first offset, as in release 0.3.0.
-- **Test:** `tests/csv_files/test_ambiguous_files.py::test_unrelated_words_before_a_remark_are_no_conversion`, `tests/csv_files/test_ambiguous_files.py::test_conversion_to_local_time_is_not_read_as_utc`
+- **Test:** `tests/csv_files/test_time_zones.py::test_text_that_may_name_a_zone_needs_the_option`. [Titles are no longer interpreted](csv-titles.md).

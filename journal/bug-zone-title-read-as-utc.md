@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** More spellings of an offset are parsed. A statement that negates UTC, leaves a number unexplained, has two offsets, or names a region or summer time yields no zone. The file then needs a `TZ` that fits it.
 - **What failed first:** Allowing only a list of words was rejected: titles go on with a station or an interval, and those files load correctly. The first pattern skipped `UTC` after a slash, for `Etc/UTC`, and so missed `UTC+1/UTC+2`.
 - **Cost:** `(UTC-07:00) Arizona` now needs `TZ`. The qualifiers are English.
-- **Test:** `tests/csv_files/test_ambiguous_files.py::test_stated_offset_outranks_the_local_zone`, `tests/csv_files/test_ambiguous_files.py::test_statement_that_is_not_one_offset_needs_a_fitting_local_zone`
+- **Test:** `tests/csv_files/test_time_zones.py::test_text_that_may_name_a_zone_needs_the_option`. [Titles are no longer interpreted](csv-titles.md).

@@ -26,19 +26,6 @@ def load_text(tmp_path, monkeypatch):
     return load_file
 
 
-@pytest.fixture
-def find_offset_hours(load_text):
-    """Return a function that gives the UTC offset at which a July row under `heading` is read."""
-
-    def find_offset(heading, zone):
-        *title, name = heading.splitlines()
-        text = "\n".join([*title, f'"{name}",a,b', "2025-07-01 14:00,1,2"])
-        (time_s,) = load_text(text, f"timestamp={name}:", zone=zone).times_s
-        return (datetime(2025, 7, 1, 14, tzinfo=UTC).timestamp() - time_s) / 3600
-
-    return find_offset
-
-
 @pytest.mark.parametrize(
     "text",
     [
@@ -82,86 +69,6 @@ def test_note_quotes_the_skipped_row_of_units(load_text):
     notes = []
     assert len(load_text("plot_id,date,value\ntext,ISO 8601,share\nnorth,2025-01-07,0", notes=notes)) == 1
     assert "ISO 8601" in notes[0]
-
-
-@pytest.mark.parametrize(
-    ("heading", "expected_hours"),
-    [
-        ("Time zone: UTC + 10 hours\ntime", 10),
-        ("Time zone: GMT - 7 (MST)\ntime", -7),
-        ("Time zone: UTC +9.5\ntime", 9.5),
-        ("Time zone: UTC+9,5\ntime", 9.5),
-        ("Time zone: UTC+5.45\ntime", 5.75),
-        ("Time zone,UTC offset,-7\ntime", -7),
-        ("UTC offset: -07:00\ntime", -7),
-        ("Time zone: UTC (+2)\ntime", 2),
-        ("Time zone: UTC+1, no DST\ntime", 1),
-        ("Time zone: UTC,Station,12\ntime", 0),
-        ("Time zone: (UTC) Coordinated Universal Time\ntime", 0),
-        ("All times are UTC (not local)\ntime", 0),
-        ("Time zone: Europe/Berlin (UTC+1)\ntime", 2),
-        ("Time zone: Europe/Berlin,Exported at 10:00 UTC\ntime", 2),
-        ("Time (UTC+5.75)", 5.75),
-        ("Time (GMT + 10 h)", 10),
-    ],
-)
-def test_stated_offset_outranks_the_local_zone(find_offset_hours, heading, expected_hours):
-    assert find_offset_hours(heading, "Asia/Tokyo") == expected_hours
-
-
-@pytest.mark.parametrize(
-    ("heading", "zone", "expected_hours"),
-    [
-        ("All times are local (not UTC)\ntime", "America/Los_Angeles", -7),
-        ("Times are 10 hours ahead of UTC\ntime", "Australia/Brisbane", 10),
-        ("Time zone: UTC minus 7\ntime", "America/Phoenix", -7),
-        ("Time zone: UTC 10\ntime", "Australia/Brisbane", 10),
-        ("Time zone: (UTC+01:00) Amsterdam Berlin Rome\ntime", "Europe/Berlin", 2),
-        ("Time zone: (UTC) Dublin, Edinburgh, Lisbon, London\ntime", "Europe/London", 1),
-        ("Time zone: UTC+1/UTC+2\ntime", "Europe/Berlin", 2),
-        ("Time zone: UTC+1/+2\ntime", "Europe/Berlin", 2),
-        ("Time zone: GMT/BST\ntime", "Europe/London", 1),
-        ("Time zone: UTC-8 with daylight saving\ntime", "America/Los_Angeles", -7),
-        ("Time zone: Pacific Time (UTC-8)\ntime", "America/Los_Angeles", -7),
-        ("All times are Pacific Time\ntime", "America/Los_Angeles", -7),
-        ("Time (local, not UTC)", "Europe/Berlin", 2),
-    ],
-)
-def test_statement_that_is_not_one_offset_needs_a_fitting_local_zone(
-    find_offset_hours, heading, zone, expected_hours
-):
-    assert find_offset_hours(heading, zone) == expected_hours
-    with pytest.raises(InputError, match="set TZ"):
-        find_offset_hours(heading, "")
-    with pytest.raises(InputError, match="set TZ"):
-        find_offset_hours(heading, "Asia/Tokyo" if zone == "Europe/London" else "UTC")
-
-
-@pytest.mark.parametrize("form", ["Time ({})", "All times are {}\nTime", "Time zone: {}\nTime", "time_{}"])
-@pytest.mark.parametrize(
-    ("name", "zone", "expected_hours"),
-    [
-        ("HST", "Pacific/Honolulu", -10),
-        ("AKDT", "America/Anchorage", -8),
-        ("MESZ", "Europe/Berlin", 2),
-        ("MSK", "Europe/Moscow", 3),
-        ("KST", "Asia/Seoul", 9),
-        ("ART", "America/Argentina/Mendoza", -3),
-        ("PT", "America/Los_Angeles", -7),
-    ],
-)
-def test_any_abbreviation_must_fit_the_local_zone(find_offset_hours, form, name, zone, expected_hours):
-    assert find_offset_hours(form.format(name), zone) == expected_hours
-    for other_zone in ("UTC", "Asia/Tokyo"):
-        with pytest.raises(InputError, match=f"{name}.*set TZ"):
-            find_offset_hours(form.format(name), other_zone)
-
-
-@pytest.mark.parametrize(
-    "heading", ["DATE TIME", "Time (START)", "Time (LT)", "Times are local, ALT 100 FT\ntime", "time_first"]
-)
-def test_other_capitals_are_no_zone(find_offset_hours, heading):
-    assert find_offset_hours(heading, "UTC") == 0
 
 
 @pytest.mark.parametrize(
@@ -233,41 +140,10 @@ def test_row_with_an_offset_takes_no_local_time_from_another_row(load_text):
     assert [row.local_time_s for row in rows] == [None, rows[1].time_s + 3600]
 
 
-@pytest.mark.parametrize("zone", ["", "Europe/London", "Europe/Berlin", "America/Los_Angeles"])
-@pytest.mark.parametrize(
-    ("title", "expected_hours"),
-    [
-        ("Times in UTC (24-hour clock)", 0),
-        ("Times in UTC (12-hour clock)", 0),
-        ("Times in UTC,06/30/2025 - 07/30/2025", 0),
-        ("Times: UTC,3 June 2025", 0),
-        ("Times: 2025-06-01 to 2025-06-30 UTC", 0),
-        ("Time zone: UTC,2 m above ground", 0),
-        ("Time zone: Coordinated Universal Time (UTC),Station: North", 0),
-        ("Time zone: Zulu Time (UTC)", 0),
-        ("Time zone: Pacific Standard Time (UTC-8),Elevation: 120 m", -8),
-        ("Time zone: UTC-8 (does not observe DST)", -8),
-        ("Time zone: UTC-08:00,Daylight Saving Time is not applied", -8),
-        ("Times are UTC with no adjustment for daylight saving", 0),
-        ("Time zone: UTC+1,DST: none", 1),
-        ("Time zone: UTC+1,Sector 4", 1),
-        ("Time zone: UTC-6,Minnesota", -6),
-        ("Time zone: UTC/GMT +2 hours", 2),
-    ],
-)
-def test_other_words_of_a_title_leave_its_offset_unchanged(find_offset_hours, title, expected_hours, zone):
-    assert find_offset_hours(f"{title}\ntime", zone) == expected_hours
-
-
 @pytest.mark.parametrize("unit", ["yyyy-mm-dd hh:mm", "TS", "ISO 8601"])
 def test_row_of_units_leaves_the_offset_of_a_heading_unchanged(load_text, unit):
     (time_s,) = load_text(f"Time (UTC),a,b\n{unit},,\n2025-07-01 14:00,1,2", zone="Europe/London").times_s
     assert time_s == datetime(2025, 7, 1, 14, tzinfo=UTC).timestamp()
-
-
-def test_local_zone_must_have_every_stated_offset(find_offset_hours):
-    with pytest.raises(InputError, match="names no known zone"):
-        find_offset_hours("Times are UTC or UTC+2\ntime", "Europe/Berlin")
 
 
 @pytest.mark.parametrize("direction", [1, -1])
@@ -311,11 +187,8 @@ def test_trailing_commas_are_ignored_if_other_cells_exclude_a_shift(load_text, t
 @pytest.mark.parametrize(
     "text",
     [
-        "Times are UTC (local time is UTC+2)\ntime,a,b\n2025-08-14 23:00,1,2",
-        "Timestamps (LEFT aligned)\ntime,a,b\n2025-08-15 01:00,1,2",
         "timestamp,date,a,b\n2025-08-14T23:00Z,14-Aug,1,2",
         "timestamp,date,a,b\n2025-08-14T23:00Z,14.08.,1,2",
-        "Time zone: UTC+1,Exported at 10:00 UTC\ntime,a,b\n2025-08-15 00:00,1,2",
     ],
 )
 def test_file_that_release_0_3_0_reads_correctly_is_accepted(load_text, text):
@@ -333,36 +206,6 @@ def test_file_that_release_0_3_0_reads_correctly_is_accepted(load_text, text):
 def test_file_with_two_readings_of_its_cells_is_refused(load_text, text, cause):
     with pytest.raises(InputError, match=cause):
         load_text(text)
-
-
-@pytest.mark.parametrize(
-    "title",
-    [
-        "Times are in CLST throughout",
-        "Times are in AZOT all year",
-        "Times are local (the logger runs on UTC; local time is UTC+2)",
-        "Timestamps: UTC converted to local time: UTC+2",
-        "Time zone: UTC+1 (from April to October local time is UTC+2)",
-    ],
-)
-def test_zone_within_a_sentence_is_not_ignored(find_offset_hours, title):
-    with pytest.raises(InputError, match="set TZ"):
-        find_offset_hours(f"{title}\ntime", "UTC")
-
-
-@pytest.mark.parametrize("zone", ["UTC", "Europe/Lisbon"])
-@pytest.mark.parametrize(
-    "title",
-    [
-        "Time zone: UTC,Station 12,Exported at 10:00 UTC+1",
-        "Time zone: UTC,June to July,Report generated 10:00 UTC+1",
-        "All times are UTC and local time is UTC+1",
-        "Times are UTC (your local time is UTC+1)",
-        "Times are UTC not local (local time is UTC+1)",
-    ],
-)
-def test_later_remark_does_not_override_the_stated_zone(find_offset_hours, title, zone):
-    assert find_offset_hours(f"{title}\ntime", zone) == 0
 
 
 @pytest.mark.parametrize("delimiter", ",;\t ")
@@ -408,55 +251,3 @@ def test_timestamp_without_a_time_beside_a_time_column_is_refused(load_text, hea
     with pytest.raises(InputError, match=r"row 2, column time: .*rename that column to date"):
         load_text(f"{header}\n2025-06-30{midnight},14:00,1,2")
     assert load_text(f"{header}\n2025-06-30{midnight},00:00,1,2")
-
-
-@pytest.mark.parametrize("zone", ["UTC", "Europe/Lisbon"])
-@pytest.mark.parametrize(
-    "title",
-    [
-        "Time zone: UTC,Station in Porto,local time is UTC+1",
-        "Times are UTC as recorded; local time is UTC+1",
-        "Time zone: UTC,Data from 1 April to 1 July,Local time: UTC+1",
-        "Times are UTC rather than local,Exported at 10:00 UTC+1",
-        "Times are UTC (not in local time),Exported at 10:00 UTC+1",
-        "Time zone: UTC,Local station 12,Exported at 10:00 UTC+1",
-    ],
-)
-def test_unrelated_words_before_a_remark_are_no_conversion(find_offset_hours, title, zone):
-    assert find_offset_hours(f"{title}\ntime", zone) == 0
-
-
-@pytest.mark.parametrize(
-    "title",
-    [
-        "Timestamps: UTC -> local time: UTC+1",
-        "Timestamps: UTC shown in your local time: UTC+1",
-        "Timestamps: UTC converted to the vineyard's local time: UTC+1",
-        "Timestamps: UTC shown as local (local time is UTC+1)",
-        "Time zone: UTC (in summer local time is UTC+1)",
-    ],
-)
-def test_conversion_to_local_time_is_not_read_as_utc(find_offset_hours, title):
-    assert find_offset_hours(f"{title}\ntime", "Europe/Lisbon") == 1
-
-
-@pytest.mark.parametrize("zone", ["UTC", "Europe/Lisbon"])
-@pytest.mark.parametrize(
-    "words",
-    [
-        "Summer trial",
-        "Summer",
-        "Trial in summer",
-        "April",
-        "pressure adjusted to sea level",
-        "Adjusted to sea level",
-        "units converted",
-        "no DST",
-    ],
-)
-def test_unrelated_season_or_adjustment_is_no_conversion(find_offset_hours, words, zone):
-    title = f"Time zone: UTC,{words},local time is UTC+1"
-    with pytest.raises(InputError, match="states several UTC offsets"):
-        find_offset_hours(f"{title}\ntime", zone)
-    assert find_offset_hours(f"{title}\nTime (UTC)", zone) == 0
-    assert find_offset_hours(f"{title}\nTime (UTC+1)", zone) == 1

@@ -1,10 +1,13 @@
 """What the `sensor` commands share."""
 
 from collections.abc import Sequence
+from datetime import tzinfo
 from pathlib import Path
 from typing import Annotated
 
 import typer
+
+from joulefed.csv_files.time_zones import parse_zone_option
 
 DEFAULT_SENSOR_DIRECTORY = Path("sensors")
 
@@ -23,6 +26,24 @@ ColumnOption = Annotated[
         "--column",
         metavar="TARGET=NAME[:UNIT]",
         help="The readings file's own name and unit of a column: 'temperature_c=Temp Out:fahrenheit'.",
+    ),
+]
+
+
+def _parse_time_zone(text: str) -> tzinfo:
+    try:
+        return parse_zone_option(text)
+    except ValueError as error:
+        raise typer.BadParameter(str(error)) from error
+
+
+TimeZoneOption = Annotated[
+    tzinfo | None,
+    typer.Option(
+        "--time-zone",
+        parser=_parse_time_zone,
+        metavar="ZONE",
+        help="Of times for which the file states no zone: Europe/Berlin or UTC-8. Default: the local one.",
     ),
 ]
 

@@ -38,7 +38,7 @@ def update_storage(storage: EnergyStorage, changes: StorageChanges) -> EnergySto
 
 def parse_storage_changes(sheet: Spreadsheet) -> list[StorageChanges]:
     """Return each row's cells in those of STORAGE_COLUMNS that the file has."""
-    installed_s = parse_times(sheet, "installed_on", default_s=0).tolist()
+    installed_s = parse_times(sheet, "installed_on", default_s=0, ignore_title=True).tolist()
     empty_fields = dict.fromkeys(filter(sheet.__contains__, _NUMBER_COLUMNS))
     changes = []
     for row, fields in enumerate(sheet.parse_filled_numbers(_NUMBER_COLUMNS)):

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Collection
+from datetime import tzinfo
 from pathlib import Path
 from typing import NamedTuple
 
@@ -52,6 +53,7 @@ def load_observations(
     now_s: float,
     known_plot_ids: Collection[str] = (),
     notes: list[str] | None = None,
+    time_zone: tzinfo | None = None,
 ) -> list[Observation]:
     """Return the distinct observations of `farm_id`, or of the whole file if that is None."""
     sheet = read_spreadsheet(path, ("plot_id", "value"), ("farm_id", *TIME_COLUMNS), notes=notes)
@@ -60,7 +62,9 @@ def load_observations(
     plot_ids = sheet.parse_ids("plot_id", known_ids=known_plot_ids)
     time_column = find_time_column(sheet)
     local_times_s: list[int | None] = []
-    times_s = parse_times(sheet, time_column, INSPECTION_HOUR, local_times_s=local_times_s)
+    times_s = parse_times(
+        sheet, time_column, INSPECTION_HOUR, local_times_s=local_times_s, time_zone=time_zone
+    )
     remedy = "rename the column that is not the time of the inspection"
     check_other_time_columns(sheet, time_column, remedy, allow_other_zone=False)
     sheet.check_cells(time_column, times_s <= now_s + MAX_FUTURE_S, "is in the future")

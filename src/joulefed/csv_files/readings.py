@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
+from datetime import tzinfo
 from functools import lru_cache
 from pathlib import Path
 
@@ -54,6 +55,7 @@ def load_readings(
     notes: list[str] | None = None,
     content: bytes | None = None,
     found_farm_ids: set[str] | None = None,
+    time_zone: tzinfo | None = None,
 ) -> dict[str, Readings]:
     """Return each sensor's readings, with NaN for a missing value. `mappings` are those of `--column`.
 
@@ -75,7 +77,7 @@ def load_readings(
             f"{path}: has rows of farm_id={min(farm_ids)!r} and of {max(farm_ids)!r}: "
             "set farm_id in the sensor's configuration, or run `sensor import` again"
         )
-    times_s = _parse_reading_times(sheet, sources, sensor_ids, latest_s, allow_skipped_times)
+    times_s = _parse_reading_times(sheet, sources, sensor_ids, latest_s, allow_skipped_times, time_zone)
     row_lists = defaultdict(list)
     for row in times_s.argsort(kind="stable").tolist():
         row_lists[sensor_ids[row]].append(row)
@@ -115,6 +117,7 @@ def load_sensor_readings(
     farm_id: str | None = None,
     content: bytes | None = None,
     found_farm_ids: set[str] | None = None,
+    time_zone: tzinfo | None = None,
 ) -> Readings:
     return load_readings(
         path,
@@ -127,6 +130,7 @@ def load_sensor_readings(
         require_single_farm=True,  # Otherwise the only rows with `sensor_id` may be of another farm.
         content=content,
         found_farm_ids=found_farm_ids,
+        time_zone=time_zone,
     )[sensor_id]
 
 
@@ -222,6 +226,7 @@ def _parse_reading_times(
     sensor_ids: Sequence[str],
     latest_s: float,
     allow_skipped_times: bool,
+    time_zone: tzinfo | None,
 ) -> Times:
     column = find_time_column(sheet)
     unit = sources[column].unit if column in sources else None
@@ -232,6 +237,7 @@ def _parse_reading_times(
             date_order=DateOrder(unit) if unit else None,
             series_ids=sensor_ids,
             allow_skipped_times=allow_skipped_times,
+            time_zone=time_zone,
         )
     except InputError as error:
         if isinstance(error.__cause__, AmbiguousDateError):

@@ -5,6 +5,8 @@ import math
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import replace
+from functools import partial
 from itertools import islice
 from operator import itemgetter
 from pathlib import Path
@@ -19,6 +21,7 @@ from joulefed.csv_files.header import (
     Header,
     MissingColumnsError,
     find_header,
+    match_columns,
     read_rows,
 )
 from joulefed.csv_files.ids import normalize_eui, normalize_id, resolve_spellings
@@ -265,7 +268,7 @@ def read_spreadsheet(
     text = _decode_text(path, read_content(path) if content is None else content)
     sources, columns = sources or {}, [*required, *optional]
     try:
-        header = find_header(text, columns, sources)
+        header = find_header(text, columns, sources, required)
         if missing := [name for name in dict.fromkeys([*required, *sources]) if name not in header.positions]:
             listed = ", ".join(_describe_column(column, sources) for column in missing)
             raise MissingColumnsError(
@@ -277,8 +280,14 @@ def read_spreadsheet(
                 for cell in header.list_unknown_cells()
             }
             names = {name: cell for name, cell in names.items() if name and name not in columns}
-            header = find_header(text, [*columns, *names], {**names, **sources})
-        return Spreadsheet(path, header, *_read_columns(text, header), [] if notes is None else notes)
+            header = find_header(text, [*columns, *names], {**names, **sources}, required)
+        match_row = partial(match_columns, columns=columns, sources=sources)
+        sheet = Spreadsheet(
+            path, header, *_read_columns(text, header, match_row), [] if notes is None else notes
+        )
+        if titles := list(filter(None, (" ".join(row).strip() for row in header.title_rows))):
+            sheet.add_note(f"skipped {len(titles)} title row(s) above the header: {titles[0][:80]!r}")
+        return sheet
     except MissingColumnsError:
         raise
     except ValueError as error:
@@ -312,19 +321,20 @@ def _decode_text(path: Path, content: bytes) -> str:
         ) from error
 
 
-def _read_columns(text: str, header: Header) -> tuple[dict[str, list[str]], list[int]]:
+def _read_columns(
+    text: str, header: Header, match_row: Callable[[list[str]], dict[str, int]]
+) -> tuple[dict[str, list[str]], list[int]]:
     """Return the stripped cells of each known column, and the number of each data row."""
     positions = list(header.positions.values())
-    width = max(position for position, cell in enumerate(header.cells) if cell.strip()) + 1
+    width = header.width
+    headings = {header.cells[position] for position in positions}
     cells: list[str] = []
     row_numbers: list[int] = []
     row_number = header.row_number
     repeatable_rows = header.rows[-2:]
     rows = read_rows(text, header.delimiter, skipped_count=header.row_number)
     # A shift before the column of dates would put no date into it, which is an error of its own.
-    date_position = next(
-        (header.positions[name] for name in ("timestamp", "datetime", "date") if name in header.positions), 0
-    )
+    date_position = header.date_position
     cell_counts: set[int] = set()
     split_rows: dict[int, int] = {}  # Cell counts by row number.
     has_decimal_point = False  # In any column of those rows.
@@ -339,6 +349,13 @@ def _read_columns(text: str, header: Header) -> tuple[dict[str, list[str]], list
                     "the next quote: replace each with its value"
                 )
             if not "".join(row).strip().strip(_RULER_CHARACTERS) or row in repeatable_rows:
+                continue
+            if not headings.isdisjoint(row) and len(match_row(row)) >= min(len(positions), 2):
+                header = _follow_later_header(header, row, row_number, match_row(row))
+                positions = list(header.positions.values())
+                width = header.width
+                date_position = header.date_position
+                repeatable_rows = [*header.title_rows[-1:], row]
                 continue
             if header.delimiter == SPACES and len(row) != width:
                 raise ValueError(
@@ -378,6 +395,20 @@ def _read_columns(text: str, header: Header) -> tuple[dict[str, list[str]], list
     if split_rows and not has_trailing_delimiters:
         raise _build_surplus_error(header, *max(split_rows.items(), key=itemgetter(1)), len(header.cells))
     return columns, row_numbers
+
+
+def _follow_later_header(header: Header, row: list[str], row_number: int, matches: dict[str, int]) -> Header:
+    """Return `header` with the positions in `row`, as after a logger's restart or in joined exports."""
+    cells = [cell.lstrip("# ").strip() for cell in row]
+    headings = {name: header.cells[position].lstrip("# ") for name, position in header.positions.items()}
+    if matches.keys() - headings.keys() or any(cells.count(heading) != 1 for heading in headings.values()):
+        raise ValueError(
+            f"row {row_number} is a header with other columns than {header.quote_cells()}: "
+            "import the rows from there on as a file of their own"
+        )
+    return replace(
+        header, cells=cells, positions={name: cells.index(text) for name, text in headings.items()}
+    )
 
 
 def _has_ditto_marks(header: Header, row: Sequence[str]) -> bool:

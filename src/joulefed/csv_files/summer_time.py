@@ -27,8 +27,8 @@ def describe_skipped_time(moment: datetime, times_s: Iterable[int]) -> str:
         return ""
     return (
         f"has the time {moment:%R on %F}, which does not exist in {moment.tzinfo or 'the local zone'}: "
-        f"if the logger stays on standard time, set TZ={format_standard_zone(moment.tzinfo, moment.year)}, "
-        "or state that UTC offset as the file's zone"
+        f"if the logger stays on standard time, state its zone as "
+        f"{format_standard_zone(moment.tzinfo, moment.year)}, with --time-zone or in the file"
     )
 
 

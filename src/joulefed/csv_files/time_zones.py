@@ -1,8 +1,12 @@
-"""The time zone that a file states outside its times, and the machine's."""
+"""The time zone that a file states outside its times, and the machine's.
+
+Free text is not interpreted. A zone counts only in a fixed form, such as `Time zone: UTC+1` or `Time (UTC)`,
+and only if nothing else in the text may concern the zone. Any other such text needs `--time-zone`.
+"""
 
 import os
 import re
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta, timezone, tzinfo
 from functools import cache
@@ -10,200 +14,154 @@ from itertools import pairwise
 from pathlib import Path
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError, available_timezones
 
+ZONE_REMEDY = (
+    "state the rows' zone with --time-zone (in a sensor's file: time_zone), such as Europe/Berlin or UTC-8"
+)
+MAX_OFFSET = timedelta(hours=14)
+
 _SIGN = r"[-+\N{MINUS SIGN}\N{EN DASH}]"
 # No zone is 25, 50 or 75 minutes past an hour, so those digits are a decimal fraction.
 _MINUTES = {"0": 0, "00": 0, "25": 15, "30": 30, "45": 45, "5": 30, "50": 30, "75": 45}
-_DURATION = r" ?-?(?:(?:min|minute|sec|second|day)s?\b|(?:h|hrs?|hours?) (?:mean|av|interval|data|value))"
-# From 1 to 14, unless the number starts a date, a height or a word such as `12-hour`.
-_UNSIGNED_HOURS = r"(?:0?[1-9]|1[0-4])(?![-/]\w|\.\d+\.\d| [a-z]{3,9} \d{4}| ?(?:c?m|ft)\b)"
-_OFFSET = (
-    rf"({_SIGN}) ?(\d\d?)(?::?([0-5]\d)(?::00)?|(?:[.,h]| (?=7?5\s*$))({'|'.join(_MINUTES)}))?"
-    rf"(?!\d|[.:]\d|{_DURATION})(?: ?(?:h|hrs?|hours?)\b)?"
+_OFFSET = rf"({_SIGN}) ?(\d\d?)(?::?([0-5]\d)(?::00)?|\.({'|'.join(_MINUTES)}))?(?: ?(?:hours?|hrs?|h))?"
+_UTC = r"(?i:UTC(?:/GMT)?|GMT(?:/UTC)?)"
+UTC_OFFSET = re.compile(rf"(?<![A-Za-z]){_UTC}(?![A-Za-z])(?: ?{_OFFSET})?")
+_ZONE_NAME = r"(?:US|[A-Z][a-z]{2,12})(?:/[A-Z][-+\w]{1,30}){1,2}"
+_ZONE = rf"(?P<zone>{_ZONE_NAME}|{UTC_OFFSET.pattern}|{_OFFSET}|[A-Z]{{2,5}})"
+# A number or a word directly after the zone could change its meaning, as in `UTC+9,5` or `UTC minus 7`.
+_ZONE_END = r"(?=\s*(?:$|\.(?!\d)|[,;()\]](?!\s*\d\d?(?:\.\d+)?\s*(?:$|[,;)h]))))"
+_TITLE_STATEMENT = re.compile(
+    r"(?:^|[,;#(])\s*(?i:(?:all )?(?:time[ _]?zone|tz|times|timestamps|utc[ _]offset)(?: are| is)?(?: in)?)"
+    rf"[:=,\s]+(?:(?:Coordinated Universal|\w+ Standard) Time \()?{_ZONE}{_ZONE_END}"
 )
-UTC_OFFSET = re.compile(
-    r"(?<![a-z])(?<!etc/)(?:UTC(?:/GMT)?|GMT(?:/UTC)?)(?![a-z])"
-    rf"(?:(?:[ _]offset)?[ :=(]{{0,3}}{_OFFSET})?",
+_HEADING_STATEMENT = re.compile(rf"(?<![A-Za-z]){_ZONE}(?=[)\]]|\s*$|, \D)")
+
+# The two patterns below are deliberately wide: a false match costs an option, and a miss shifts every row.
+_ZONE_HINT = re.compile(
+    r"(?i:(?<![a-z])(?:utc|gmt|zulu|greenwich|universal|tz|time[ _]?zones?|offset|dst|daylight"
+    r"|ahead|behind|(?:summer|winter|standard|solar) ?time|(?:not|to) local|converted|shifted)(?![a-z]))"
+    rf"|(?<![\w:.])(?<!\d ){_SIGN} ?(?:\d\d?:\d\d|[01]\d[03]0\b|\d\d? ?(?:h|hrs?|hours?)\b)|\({_SIGN}\d\d?\)"
+    r"|(?:[(\[_]|\b(?i:in|on|to) )(?!(?:LT|START|FIRST|LAST|EAST|TEXT|UNIT|LEFT|RIGHT)\b)[A-Z]{0,4}[TZ]\b"
+)
+_TIME_WORD = re.compile(
+    r"(?<![a-z])(?:times?|timestamps?|timing|clocks?|o'clock|hours? (?:east|west|from|off|fast|slow)"
+    r"|\w*zeit(?:en|zone|angaben|stempel)?|heures?|horaires?|fuseau|horas?|hor[aá]rios?|[fh]uso|ora|orario"
+    r"|\w*tijd(?:en|zone)?|\w*tids?zone?|tid|czas\w*|время|пояс)(?![a-z])|时区|时间|時区|時區|時間|標準時|タイムゾーン",
     re.IGNORECASE,
 )
-_ZONE_NAME = re.compile(r"\b(?:US|[A-Z][a-z]{2,12})(?:/[A-Z][-+\w]{1,30}){1,2}")
-_ZONE_STATEMENT = re.compile(
-    r"\b(?:time[ _]?zone\b|times\b|timestamps\b|(?=(?:UTC|GMT)[ _]offset\b))(.{0,80})", re.IGNORECASE
-)
-_LABELLED_NAME = re.compile(r"time[ _]?zone\W+(?!local\b)(\w+(?:[-+]\d+)?)", re.IGNORECASE)
-_UTC_NAME = re.compile(r"\b(?:z|zulu|universal|greenwich mean)\b", re.IGNORECASE)
-# Such as `Pacific Time`, whose offset may change with the season.
-_REGION_NAME = re.compile(
-    r"\b(?!Local|Standard|Daylight|Summer|Winter|Universal|Zulu|Mean|Date|Start|End|Logger|Station|Time)"
-    r"[A-Z][a-z]+ [Tt]ime\b"
-)
-_NEGATED_SUMMER_TIME = re.compile(
-    r"\b(?:no|not|never|without|ignor\w+)(?: \w+){0,3} (?:DST|daylight|summer)"
-    r"|\b(?:DST|daylight.saving|summer).{0,12}\b(?:off|no|not|none|false|disabled|ignored|0)\b",
+# Phrases with a time word that name no other zone than the local one.
+_NEUTRAL_PHRASE = re.compile(
+    r"\b(?:(?:all )?(?:times?|timestamps?|time ?zone)(?: are| is)?(?: in)?[:=,\s]+local(?: time)?|local time)"
+    r"(?=\s*(?:$|[,;.)]))"
+    r"|\btime[- _]?(?:series|range|interval|step|period|span|resolution|format)\b|\b(?:12|24)[- ]hour clock"
+    r"|\b(?:time|timestamp|zeit|heure|hora)[:=,\s]+(?=\d{1,4}[-/.:]\w)",
     re.IGNORECASE,
 )
-# An offset that is not that of the rows, if it follows another.
-_REMARK_OFFSET = re.compile(
-    r"(?:\blocal time ?(?:is|[=:])|\b(?:exported|generated|created|downloaded)\b[^()]{0,30}?\d:\d\d) ?"
-    + UTC_OFFSET.pattern,
-    re.IGNORECASE,
-)
-# These five are searched in a statement whose UTC offset is replaced by `@`.
-_CONVERSION_OR_SEASON = re.compile(
-    r"@.*\b(?:convert\w+|shifted|adjusted|summer|winter|DST|(?<!\d )(?:mar(?:ch)?|apr(?:il)?)(?! \d)"
-    r"|(?:mar|apr)\w*\b.{1,12}\b(?:oct|nov)\w*)\b",
-    re.IGNORECASE,
-)
-# Such a word describes the times only if its phrase is all that separates the offset from the remark.
-_ADJACENT_CONVERSION_OR_SEASON = re.compile(
-    r"@\W*(?:converted|shifted|adjusted) (?:in)?to (?:the )?(?:\w+'s )?$"
-    r"|zone\W*@ ?\((?:(?:in|during) (?:the )?\w+|from \w+ to \w+)\W*$",
-    re.IGNORECASE,
-)
-_LOCAL_ROWS = re.compile(
-    r"(?<!not )\blocal\b.*@|(?:->|(?<!not )\b(?:to|into|as|in)) ?(?:(?:the|your|station|site) )*local\b",
-    re.IGNORECASE,
-)
-_SEASONAL_OFFSET = re.compile(
-    # A zone of Windows starts with its standard offset, which names of places follow.
-    r"(?:^\w*|[:=]|\b(?:zone|is|are|in))\W*\(@\) *"
-    r"(?!(?:coordinated )?universal|\w+ (?:standard|daylight))(?-i:[A-Z][a-z])"
-    r"|@ ?/ ?(?:[-+]\d|[a-z]{3,4}\b)|\b[a-z]{3}/[a-z]{3,4} \(?@"
-    r"|\b(?:DST|daylight.saving|(?:with|in|observes) summer)",
-    re.IGNORECASE,
-)
-_OTHER_THAN_UTC = re.compile(
-    r"\b(?:not|not in|non|no|ahead of|behind|east of|west of|from)[- ]@|@[ _](?:plus|minus|offset)\b"
-    rf"|@[ :=(]{{0,3}}(?:{_SIGN} ?\d+|{_UNSIGNED_HOURS})(?!\d|{_DURATION})"
-    rf"|(?<!\w)(?<!\d ){_SIGN} ?\d[\d:.]* ?\w{{0,5}} \(?@",
-    re.IGNORECASE,
-)
-# Capitals where a zone is expected. Those that the zone database has count anywhere.
-_POSITIONED_ABBREVIATION = re.compile(
-    r"(?:[(\[_]|(?i:\b(?:are|in|time|zone)\W{1,3}))"
-    r"(?!(?<=[(\[])[A-Z]{4,5}(?<![SD]T) (?!time|zone|local)[a-z])"
-    r"(?!(?:L[SD]?T|DS?T|TZ|AT|NOT|START|FIRST|[EL]AST|TEXT|UNIT|EVENT|POINT|VISIT)\b)([A-Z]{1,4}[TZ])\b"
-)
-_CAPITALS = re.compile(r"(?<![A-Za-z])[A-Z]{3,5}\b|(?<=[(\[_])[a-z]{3,4}\b(?! )")
+_NO_SUMMER_TIME = re.compile(r"\bno DST\b|\bDST: (?:no|none|off)\b", re.IGNORECASE)
+_REGION_WORDS = {"central", "eastern", "western", "mountain", "european", "australian"}
 _ALIASES = {"MEZ": "CET", "MESZ": "CEST", "OEZ": "EET", "OESZ": "EEST", "WEZ": "WET", "WESZ": "WEST"}
-_ALIASES |= {f"{region}T": f"{region}ST" for region in ("P", "M", "C", "E", "H", "AK", "AE", "NZ")}
-_ALIASES |= {"UT": "UTC"}
 _POSIX_ZONE = re.compile(r"(?:[A-Za-z]{3,}|<[-+\w]+>)[-+]?\d.*")
 
 
-def find_zone(text: str) -> tzinfo | None:
-    """Return the zone that `text` states, as in `Time (UTC)`, `GMT-07:00` or `Europe/Berlin`.
-
-    Return None if it states none, or qualifies its offset, as in `not UTC` or `(UTC+01:00) Berlin`.
-    """
-    if remark := _REMARK_OFFSET.search(text):
-        offsets, remainder = _parse_offsets(text[: remark.start()])
-        may_be_row_offset = _LOCAL_ROWS.search(remainder + remark[0].split()[0]) or (
-            remark[0].lower().startswith("local") and _CONVERSION_OR_SEASON.search(remainder)
-        )
-        if offsets and not may_be_row_offset:
-            text = _REMARK_OFFSET.sub("", text)
-    offsets, remainder = _parse_offsets(text)
-    if (match := _ZONE_NAME.search(text)) and (zone := _load_zone(match[0])):
-        is_first = not (
-            UTC_OFFSET.search(text, 0, match.start()) or _ZONE_STATEMENT.search(text, match.end())
-        )
-        return zone if is_first or offsets <= _list_seasons(zone).keys() else None
-    if len(offsets) == 1 and not _SEASONAL_OFFSET.search(_NEGATED_SUMMER_TIME.sub("", remainder)):
-        is_region = re.search(rf"{_REGION_NAME.pattern}\W+@", remainder) and _ZONE_STATEMENT.match(text)
-        return None if is_region else timezone(offsets.pop())
-    return None
+def parse_zone(text: str) -> tzinfo | None:
+    """Return the zone if all of `text` is a name such as `Europe/Berlin`, or an offset such as `UTC-7`."""
+    match = UTC_OFFSET.fullmatch(text) or re.fullmatch(_OFFSET, text)
+    if match is None:
+        return _load_zone(text) if re.fullmatch(_ZONE_NAME, text) else None
+    sign, hours, minutes, fraction = match.groups()
+    offset = timedelta(hours=int(hours or 0), minutes=int(minutes or _MINUTES.get(fraction, 0)))
+    if offset > MAX_OFFSET:
+        return None
+    return timezone(offset if sign == "+" else -offset)
 
 
-def _parse_offsets(text: str) -> tuple[set[timedelta], str]:
-    """Return the UTC offsets that `text` states, and `text` with `@` for each mention of UTC."""
-    remainder, value = UTC_OFFSET.sub("@", text), _ZONE_STATEMENT.sub(r"\1", text).strip(" :=")
-    offsets = set()
-    for match in filter(None, [*UTC_OFFSET.finditer(text), re.fullmatch(_OFFSET, value)]):
-        minutes = int(match[3] or _MINUTES.get(match[4], 0))
-        offset = timedelta(hours=int(match[2] or 0), minutes=minutes)
-        if offset <= timedelta(hours=14) and (match[1] or not _OTHER_THAN_UTC.search(remainder)):
-            offsets.add(offset if match[1] == "+" else -offset)
-    return offsets, remainder
+def parse_zone_option(text: str) -> tzinfo:
+    """Return the zone of `--time-zone`, or raise ValueError."""
+    zone = parse_zone(text.strip())
+    if zone is None:
+        raise ValueError(f"{text!r} is no zone name such as Europe/Berlin, and no offset such as UTC-8")
+    return zone
 
 
-def find_title_zone(title_rows: Sequence[Sequence[str]]) -> tzinfo | None:
-    """Return the zone of a title such as `Time zone: UTC`, or of a table with `utc_offset_seconds`."""
+class ZoneStatement:
+    """What the heading of a column of times, or else the title rows, say about the zone."""
+
+    def __init__(self, heading: str, title_rows: Sequence[Sequence[str]]) -> None:
+        self.zone: tzinfo | None = None
+        self._names: set[str] = set()  # In the fixed form.
+        self._unclear_text: str | None = None  # The first that may concern the zone in another form.
+        self._read_text(heading, is_title=False)
+        if not (self._names or self._unclear_text):
+            self.zone = _find_table_zone(title_rows)
+            for row in () if self.zone else title_rows:
+                self._read_text(", ".join(filter(None, map(str.strip, row))), is_title=True)
+        zones = set(map(parse_zone, self._names))
+        if len(zones) == 1 and not self._unclear_text:
+            self.zone = zones.pop()
+
+    def check_local_zone(self, zone: tzinfo | None, cells: Sequence[str]) -> None:
+        """Raise ValueError unless the statement and the `cells` of a column time_zone fit the local `zone`.
+
+        One abbreviation can stand for several zones, so it is only compared with those of the local zone.
+        """
+        if self._unclear_text:
+            text = self._unclear_text[:120]
+            raise ValueError(f"has no UTC offset, and {text!r} may name a time zone: {ZONE_REMEDY}")
+        for name in [*sorted(self._names), *cells]:
+            key = name.upper()
+            if parse_zone(name) or _ALIASES.get(key, key) not in _list_seasons(zone).values():
+                problem = "one of several" if parse_zone(name) else "not the local one"
+                raise ValueError(
+                    f"has no UTC offset, and the file's time zone {name[:80]!r} is {problem}: {ZONE_REMEDY}"
+                )
+
+    def _read_text(self, text: str, *, is_title: bool) -> None:
+        remainder = text
+        for match in (_TITLE_STATEMENT if is_title else _HEADING_STATEMENT).finditer(text):
+            name = match["zone"]
+            if is_title or parse_zone(name) or name in _load_abbreviations():
+                self._names.add(name)
+                remainder = remainder.replace(match[0], " ", 1)
+        if self._unclear_text is None and _may_name_zone(remainder, is_title, bool(self._names)):
+            self._unclear_text = text
+
+
+def _may_name_zone(text: str, is_title: bool, has_stated_zone: bool) -> bool:
+    if has_stated_zone:
+        text = _NO_SUMMER_TIME.sub(" ", text)
+        if re.search("local|summer|winter", text, re.IGNORECASE):
+            return True
+    if any(map(_load_zone, re.findall(_ZONE_NAME, text))):
+        return True
+    words = re.findall(r"[^\W\d_]+", text)
+    text = _NEUTRAL_PHRASE.sub(" ", text)
+    if _ZONE_HINT.search(text):
+        return True
+    if is_title:
+        # A title in capitals has words such as WEST and WET.
+        capitals = set(words) - {"WEST", "WET", "CAT", "EAT", "MET"}
+        return bool(capitals & _load_abbreviations() or _TIME_WORD.search(text))
+    keys = set(map(str.casefold, words))
+    return bool(keys & _load_place_words() or set(map(str.upper, words)) & _load_abbreviations())
+
+
+def _find_table_zone(title_rows: Sequence[Sequence[str]]) -> tzinfo | None:
     for names, values in pairwise(title_rows):
         with suppress(ValueError, IndexError, OverflowError):
             return timezone(timedelta(seconds=int(values[names.index("utc_offset_seconds")])))
-    zones = list(filter(None, map(find_zone, list_zone_statements(title_rows))))
-    offsets = {offset for zone in zones for offset in _list_seasons(zone)}
-    return next((zone for zone in zones if offsets <= _list_seasons(zone).keys()), None)
-
-
-def list_zone_statements(title_rows: Sequence[Sequence[str]]) -> list[str]:
-    return [match[0] for row in title_rows if (match := _ZONE_STATEMENT.search(" ".join(row)))]
-
-
-def check_stated_names(zone: tzinfo | None, names: Iterable[str], texts: Sequence[str]) -> None:
-    """Raise ValueError unless the local `zone` fits `names` and `texts`, in which `find_zone` finds none.
-
-    One abbreviation can stand for several zones, so it is only compared with those of the local zone.
-    Another statement, such as `Time zone: Pacific Time`, requires a `TZ` that it does not contradict.
-    """
-    seasons, statements = _list_seasons(zone), list(texts)
-    abbreviations = [name for text in texts for name in _list_abbreviations(text)]
-    for name in names:
-        (statements if UTC_OFFSET.search(name) else abbreviations).append(name)
-    offsets = {offset for text in statements for offset in _parse_offsets(text)[0]}
-    is_fitting = offsets <= seasons.keys() if offsets else any(seasons)
-    for text in statements:
-        if _has_ambiguous_remark(text):
-            raise ValueError(
-                f"has no UTC offset, and {text.strip()!r} states several UTC offsets: "
-                "keep only that of the rows, or state it in the column's heading, as in 'Time (UTC)'"
-            )
-        if _has_unknown_name(text, seasons.values()) and not (
-            os.environ.get("TZ") and (is_fitting or (not any(seasons) and _UTC_NAME.search(text)))
-        ):
-            raise ValueError(
-                f"has no UTC offset, and {text.strip()!r} names no known zone: "
-                "set TZ to the file's zone, as in TZ=America/Los_Angeles, or state it as a UTC offset"
-            )
-    # The zone database writes a zone without a usual abbreviation as its offset, such as `-03`.
-    is_unnamed = not any(map(str.isalpha, seasons.values()))
-    for name in abbreviations:
-        key = _ALIASES.get(name.upper(), name.upper())
-        is_comparable = not (is_unnamed and key.isalpha() and key not in _load_abbreviations())
-        if is_comparable and key not in seasons.values():
-            raise ValueError(
-                f"has no UTC offset, and the file's time zone {name[:80]!r} is not the local one: "
-                "set TZ to that zone, as in TZ=America/Los_Angeles, or state it as a UTC offset"
-            )
-
-
-def _has_ambiguous_remark(text: str) -> bool:
-    """Return True if a season or conversion before a remark on local time may describe something else."""
-    if not (remark := _REMARK_OFFSET.search(text)) or len(_parse_offsets(text)[0]) < 2:
-        return False
-    remainder = UTC_OFFSET.sub("@", text[: remark.start()])
-    return bool(_CONVERSION_OR_SEASON.search(remainder)) and not (
-        _ADJACENT_CONVERSION_OR_SEASON.search(remainder)
-        or _LOCAL_ROWS.search(remainder + remark[0].split()[0])
-    )
-
-
-def _has_unknown_name(text: str, local_names: Container[str]) -> bool:
-    if UTC_OFFSET.search(text) or (_ZONE_STATEMENT.match(text) and _REGION_NAME.search(text)):
-        return True
-    return (match := _LABELLED_NAME.match(text)) is not None and match[1].upper() not in local_names
-
-
-def _list_abbreviations(text: str) -> list[str]:
-    text = UTC_OFFSET.sub("@", text)
-    known = [name for name in _CAPITALS.findall(text) if name.upper() in _load_abbreviations()]
-    return known + _POSITIONED_ABBREVIATION.findall(text)
+    return None
 
 
 @cache
 def _load_abbreviations() -> set[str]:
     zones = filter(None, map(_load_zone, available_timezones()))
-    return {name for zone in zones for name in _list_seasons(zone).values()} | _ALIASES.keys()
+    names = {name for zone in zones for name in _list_seasons(zone).values() if name.isalpha()}
+    return names | _ALIASES.keys() | {"LST", "UT"}
+
+
+@cache
+def _load_place_words() -> set[str]:
+    names = " ".join(available_timezones()).casefold()
+    return set(re.findall("[a-z]{4,}", names)) - {"localtime", "posix", "right"} | _REGION_WORDS
 
 
 def _list_seasons(zone: tzinfo | None, year: int | None = None) -> dict[timedelta, str]:
@@ -223,14 +181,9 @@ def load_local_zone() -> tzinfo | None:
 
 
 def format_standard_zone(zone: tzinfo | None, year: int) -> str | None:
-    """Return the `TZ` of `zone` without summer time, such as `CST6`, or None if it has no summer time."""
-    names = _list_seasons(zone, year)
-    if len(names) == 1:
-        return None
-    offset, name = min(names.items())
-    hours, minutes = divmod(abs(offset) // timedelta(minutes=1), 60)
-    sign = "-" if offset > timedelta() else ""  # POSIX counts westwards.
-    return f"{name if name.isalpha() else 'STD'}{sign}{hours}:{minutes:02}".removesuffix(":00")
+    """Return `zone` without summer time, such as `UTC-06:00`, or None if it has no summer time."""
+    offsets = _list_seasons(zone, year)
+    return str(timezone(min(offsets))) if len(offsets) > 1 else None
 
 
 def _load_zone(name: str) -> ZoneInfo | None:

@@ -14,14 +14,7 @@ from joulefed.csv_files.dates import DateOrder, find_date_orders, parse_date, pa
 from joulefed.csv_files.header import AM_PM_MARKER, MissingColumnsError
 from joulefed.csv_files.spreadsheet import MISSING_MARKER, Spreadsheet
 from joulefed.csv_files.summer_time import describe_skipped_time, find_second_pass
-from joulefed.csv_files.time_zones import (
-    check_stated_names,
-    find_title_zone,
-    find_zone,
-    format_standard_zone,
-    list_zone_statements,
-    load_local_zone,
-)
+from joulefed.csv_files.time_zones import ZoneStatement, format_standard_zone, load_local_zone, parse_zone
 from joulefed.errors import InputError
 from joulefed.learning.series import MAX_TIME_S, Times
 
@@ -72,20 +65,26 @@ def parse_times(
     series_ids: Sequence[str] | None = None,
     local_times_s: list[int | None] | None = None,
     allow_skipped_times: bool = False,
+    time_zone: tzinfo | None = None,
+    ignore_title: bool = False,
 ) -> Times:
     """Return `column` as Unix seconds. A date alone means `default_hour`, and an empty cell `default_s`.
 
     With `series_ids`, the order of a series' rows separates the two passes of a repeated local hour.
     `local_times_s` receives each row's cell read as UTC, or None if the machine's zone does not affect it.
     A time that the start of summer time skips is refused, unless `allow_skipped_times` is set.
+    `time_zone` replaces the machine's zone, and applies whatever the file may say in free text.
     """
     cells = _join_columns(sheet, column)
     parts = _split_cells(set(cells))
     date_texts = {date_text for date_text, _ in parts.values()}
     orders = [date_order] if date_order else find_date_orders(date_texts, sheet.add_note)
     get_date, get_time_of_day = cache(partial(parse_date, orders=orders)), cache(parse_time_of_day)
-    get_local_zone = cache(partial(_load_and_note_local_zone, sheet, column))
-    keys = list(zip(cells, _list_zones(sheet, column), strict=True))
+    statement = ZoneStatement(_join_headings(sheet, column), () if ignore_title else sheet.header.title_rows)
+    get_local_zone = cache(lambda: time_zone or _load_and_note_local_zone(sheet, statement))
+    keys = list(zip(cells, _list_zones(sheet, column, statement), strict=True))
+    if time_zone and statement.zone not in (None, time_zone):
+        sheet.add_note(f"the file states the zone {statement.zone}, so --time-zone {time_zone} was not used")
     times_s: dict[tuple[str, tzinfo | None], int] = {}
     repeated_s: dict[tuple[str, tzinfo | None], int] = {}
     local_s: dict[tuple[str, tzinfo | None], int] = {}
@@ -341,12 +340,14 @@ def _split_cells(cells: set[str]) -> dict[str, tuple[str, str]]:
     return parts
 
 
-def _list_zones(sheet: Spreadsheet, column: str) -> list[tzinfo | None]:
+def _list_zones(sheet: Spreadsheet, column: str, statement: ZoneStatement) -> list[tzinfo | None]:
     """Return the zone that the file states for each row, or None."""
-    zone = find_zone(_join_headings(sheet, column))
-    if zone is None and "time_zone" in sheet:
-        return sheet.parse_texts("time_zone", sheet.get_texts("time_zone"), find_zone)
-    return [zone or find_title_zone(sheet.header.rows[:-1])] * sheet.row_count
+    if "time_zone" in sheet and ZoneStatement(_join_headings(sheet, column), ()).zone is None:
+        cells = sheet.get_texts("time_zone")
+        return sheet.parse_texts(
+            "time_zone", cells, lambda cell: parse_zone(cell) if cell else statement.zone
+        )
+    return [statement.zone] * sheet.row_count
 
 
 def _join_headings(sheet: Spreadsheet, column: str) -> str:
@@ -354,15 +355,13 @@ def _join_headings(sheet: Spreadsheet, column: str) -> str:
     return ", ".join(filter(None, map(sheet.get_heading, names)))
 
 
-def _load_and_note_local_zone(sheet: Spreadsheet, column: str) -> tzinfo | None:
+def _load_and_note_local_zone(sheet: Spreadsheet, statement: ZoneStatement) -> tzinfo | None:
     zone = load_local_zone()
-    names = [text for text in dict.fromkeys(sheet.get_texts("time_zone")) if text and not find_zone(text)]
-    check_stated_names(
-        zone, names, [_join_headings(sheet, column), *list_zone_statements(sheet.header.rows[:-1])]
-    )
+    cells = [cell for cell in dict.fromkeys(sheet.get_texts("time_zone")) if cell and not parse_zone(cell)]
+    statement.check_local_zone(zone, cells)
     name = zone or f"{datetime.now().astimezone():%Z, now %z}"
-    note = f"times without a UTC offset were read as local time ({name}); set TZ for another zone"
+    note = f"times without a UTC offset were read as local time ({name}); pass --time-zone for another zone"
     if standard_zone := format_standard_zone(zone, datetime.now(UTC).year):
-        note += f", or TZ={standard_zone} for a logger that ignores summer time"
+        note += f", such as {standard_zone} for a logger that ignores summer time"
     sheet.add_note(note)
     return zone

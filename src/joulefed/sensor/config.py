@@ -6,6 +6,7 @@ from urllib.parse import urlsplit
 
 from msgspec import Meta
 
+from joulefed.csv_files.time_zones import parse_zone_option
 from joulefed.protocol.fields import Count, Name, NonNegative, Positive
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
 from joulefed.protocol.sensor_energy import EnergyUnit
@@ -42,6 +43,7 @@ class FileSensorConfig(SensorConfig, frozen=True, kw_only=True):
 
     readings_file: Path
     columns: tuple[str, ...] | None = None  # Mappings for `readings_file`, as in `--column`.
+    time_zone: str | None = None  # Of `readings_file`, as in `--time-zone`.
     farm_id: Name | None = None  # Selects rows of `readings_file`. Releases before 0.4.0 refuse this key.
     state_file: Path
     # What `sensor import` issued, so that every later gateway gets the same. The sensor reads neither.
@@ -64,6 +66,8 @@ class FileSensorConfig(SensorConfig, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if [self.energy_j, self.battery_percent, self.voltage_mv].count(None) < 2:
             raise ValueError("set only one of energy_j, battery_percent and voltage_mv")
+        if self.time_zone is not None:
+            parse_zone_option(self.time_zone)
 
     def get_energy_level(self) -> tuple[float, EnergyUnit]:
         if self.battery_percent is not None:

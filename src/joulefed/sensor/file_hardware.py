@@ -13,6 +13,7 @@ from joulefed.csv_files.ids import normalize_id
 from joulefed.csv_files.last_line import LINE_BREAKS, is_being_written, remove_unterminated_line
 from joulefed.csv_files.readings import load_sensor_readings
 from joulefed.csv_files.spreadsheet import read_content
+from joulefed.csv_files.time_zones import parse_zone_option
 from joulefed.errors import InputError, JoulefedError, translate_errors
 from joulefed.learning.plausibility import ChannelDeclarations
 from joulefed.learning.series import (
@@ -199,6 +200,7 @@ class FileHardware:
             config.farm_id,
             content,
             farm_ids,
+            parse_zone_option(config.time_zone) if config.time_zone else None,
         )
         self._file_farm_ids = farm_ids
         return readings

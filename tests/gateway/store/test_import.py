@@ -1,6 +1,7 @@
 """`gateway readings import`."""
 
 import os
+import re
 import time
 from pathlib import Path
 from types import SimpleNamespace
@@ -8,11 +9,14 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from joulefed.config import load_config
 from joulefed.csv_files import last_line
 from joulefed.deployment.sensors.readings_file import ReadingsFile
 from joulefed.errors import InputError
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.learning.wetness import CHANNEL_NAMES
+from joulefed.sensor.config import FileSensorConfig
+from joulefed.sensor.file_hardware import FileHardware
 
 HEADER = "sensor_id,time,temperature_c,humidity_percent\n"
 
@@ -116,14 +120,36 @@ def test_dotted_dates_are_read_day_first_only_with_a_note(import_text, capsys):
 @pytest.mark.parametrize(
     ("zone", "times", "standard_zone"),
     [
-        ("America/Chicago", ("2025-03-09 02:00", "2025-03-09 03:00"), "CST6"),
-        ("Australia/Adelaide", ("2025-10-05 02:30",), "ACST-9:30"),
+        ("America/Chicago", ("2025-03-09 02:00", "2025-03-09 03:00"), "UTC-06:00"),
+        ("Australia/Adelaide", ("2025-10-05 02:30",), "UTC+09:30"),
     ],
 )
 def test_time_that_summer_time_skips_is_refused(import_text, monkeypatch, zone, times, standard_zone):
     monkeypatch.setenv("TZ", zone)
-    with pytest.raises(InputError, match=f"row 2.*does not exist in {zone}.*TZ={standard_zone},"):
-        import_text(HEADER + "".join(f"station,{text},10,50\n" for text in times))
+    text = HEADER + "".join(f"station,{text},10,50\n" for text in times)
+    with pytest.raises(InputError, match=f"row 2.*does not exist in {zone}.*{re.escape(standard_zone)},"):
+        import_text(text)
+    assert import_text(text, "--time-zone", standard_zone)["reading_count"] == len(times)
+
+
+def test_time_zone_option_reaches_each_reader(import_text, run_command):
+    option = ("--time-zone", "Australia/Sydney")
+    text = f"Sydney time\n{HEADER}station,2025-06-15 10:00,10,50\n"
+    with pytest.raises(InputError, match="may name a time zone"):
+        import_text(text)
+    assert import_text(text, *option)["oldest_unix_s"] == 1749945600
+    assert run_command("gateway", "readings", "delete", "export.csv", *option)["deleted_count"] == 1
+
+    Path("labels.csv").write_text("Sydney time\nplot_id,date,value\nstation,2025-06-15,1\n")
+    assert run_command("gateway", "observations", "import", "labels.csv", *option)["observation_count"] == 1
+    assert run_command("gateway", "observations", "delete", "labels.csv", *option)["deleted_count"] == 1
+
+    run_command("sensor", "import", "sensors.csv", "--readings", "export.csv", *option)
+    config = load_config(next(Path("sensors").rglob("station.toml")), FileSensorConfig)
+    assert (
+        FileHardware(config, SimpleNamespace(channel_names=CHANNEL_NAMES)).get_oldest_reading_time()
+        == 1749945600
+    )
 
 
 def test_logger_may_write_the_instant_of_the_change_in_standard_time(import_text, monkeypatch):

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from datetime import tzinfo
 from pathlib import Path
 from typing import Annotated
 
@@ -12,7 +13,7 @@ from joulefed.cli.connection import load_client_config
 from joulefed.cli.daemon import run_until_signal
 from joulefed.cli.model_source import load_model_source, wrap_weights
 from joulefed.cli.output import ConfigOption, print_notes
-from joulefed.cli.sensor_options import ColumnOption
+from joulefed.cli.sensor_options import ColumnOption, TimeZoneOption
 from joulefed.client.operator import OperatorClient
 from joulefed.dashboard.losses import track_losses
 from joulefed.dashboard.server import serve_dashboard
@@ -39,21 +40,26 @@ def run_command(
         Path | None, typer.Option(metavar="FILE", help="The gateway that knows the held-out sensors' plots.")
     ] = None,
     mappings: ColumnOption = None,
+    time_zone: TimeZoneOption = None,
 ) -> None:
     """Serve a read-only live view of the cluster on localhost."""
     compute_loss = None
     if readings and observations:
-        compute_loss = _create_loss_function(gateway_config or config, readings, observations, mappings or ())
-    elif readings or observations or gateway_config or mappings:
+        compute_loss = _create_loss_function(
+            gateway_config or config, readings, observations, mappings or (), time_zone
+        )
+    elif readings or observations or gateway_config or mappings or time_zone:
         raise InputError("the held-out loss requires both --readings and --observations")
     run_until_signal(_serve_forever(config, port, compute_loss))
 
 
 def _create_loss_function(
-    config: Path, readings: Path, observations: Path, mappings: Sequence[str]
+    config: Path, readings: Path, observations: Path, mappings: Sequence[str], time_zone: tzinfo | None
 ) -> LossFunction:
     source = load_model_source(config, None, None)
-    predictor = Predictor(source.settings, source.model, source.sensors, readings, mappings, source.farm_id)
+    predictor = Predictor(
+        source.settings, source.model, source.sensors, readings, mappings, source.farm_id, time_zone
+    )
     label_file = predictor.load_labels(observations, source.farm_id)
     predictor.compute_score(label_file)  # Refuses files without a common plot and time.
     print_notes(predictor.notes)

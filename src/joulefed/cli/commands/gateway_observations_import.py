@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from joulefed.cli.output import JsonOption, print_json, print_notes
-from joulefed.cli.sensor_options import GatewayConfigOption
+from joulefed.cli.sensor_options import GatewayConfigOption, TimeZoneOption
 from joulefed.config import load_config
 from joulefed.deployment.sensors import scouting_files
 from joulefed.gateway.config import GatewayConfig
@@ -25,6 +25,7 @@ def run_command(
         bool,
         typer.Option("--new-label-key", help="Replace a lost label key. Jobs then get only later results."),
     ] = False,
+    time_zone: TimeZoneOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Store scouting results on a gateway, running or not. A row replaces one of the same plot and time."""
@@ -33,7 +34,7 @@ def run_command(
     # The farm's gateways share the label files beside `file`.
     with FarmStore(gateway.data_directory) as store, lock_directory(file.parent, gateway.data_directory):
         known_ids = store.list_plot_ids()
-        observations = scouting_files.read_scouting_file(file, gateway, store, notes)
+        observations = scouting_files.read_scouting_file(file, gateway, store, notes, time_zone)
         key_path = scouting_files.get_key_path(file, gateway.farm_id)
         scouting_files.import_label_key(store, key_path)  # First, or a running gateway would create its own.
         if is_key_lost:

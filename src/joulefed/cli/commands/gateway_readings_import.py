@@ -7,7 +7,12 @@ from typing import Annotated
 import typer
 
 from joulefed.cli.output import JsonOption, print_json, print_notes
-from joulefed.cli.sensor_options import ColumnOption, GatewayConfigOption, ReadingsSensorOption
+from joulefed.cli.sensor_options import (
+    ColumnOption,
+    GatewayConfigOption,
+    ReadingsSensorOption,
+    TimeZoneOption,
+)
 from joulefed.config import load_config
 from joulefed.deployment.sensors.readings_file import ReadingsFile
 from joulefed.gateway.config import GatewayConfig
@@ -18,12 +23,13 @@ def run_command(
     config: GatewayConfigOption,
     sensor: ReadingsSensorOption = None,
     mappings: ColumnOption = None,
+    time_zone: TimeZoneOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Store past readings on a gateway, running or not. A value replaces one of the same sensor and time."""
     notes: list[str] = []
     by_sensor = ReadingsFile(
-        load_config(config, GatewayConfig), file, sensor, mappings or (), notes
+        load_config(config, GatewayConfig), file, sensor, mappings or (), notes, time_zone
     ).import_rows()
     print_notes(notes)
     reading_count = sum(len(readings.times_s) for readings in by_sensor.values())

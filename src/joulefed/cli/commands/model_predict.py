@@ -8,7 +8,7 @@ from msgspec.structs import asdict
 
 from joulefed.cli.model_source import load_model_source
 from joulefed.cli.output import JsonOption, print_json, print_notes, print_table
-from joulefed.cli.sensor_options import ColumnOption
+from joulefed.cli.sensor_options import ColumnOption, TimeZoneOption
 from joulefed.gateway.forecast.prediction import Predictor
 
 
@@ -28,11 +28,14 @@ def run_command(
         Path | None, typer.Option(metavar="CSV", help="Also report the loss on these.")
     ] = None,
     mappings: ColumnOption = None,
+    time_zone: TimeZoneOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Predict each plot's risk at its newest readings in a file."""
     source = load_model_source(config, model, trainer)
-    predictor = Predictor(source.settings, source.model, source.sensors, file, mappings or (), source.farm_id)
+    predictor = Predictor(
+        source.settings, source.model, source.sensors, file, mappings or (), source.farm_id, time_zone
+    )
     if source.gateway:
         predictor.adapt_to_farm(source.gateway, may_keep_older=model is None)
     forecast = predictor.compute_forecast()

@@ -11,6 +11,7 @@ from joulefed.cli.sensor_options import (
     DEFAULT_SENSOR_DIRECTORY,
     ColumnOption,
     SensorDirectoryOption,
+    TimeZoneOption,
 )
 from joulefed.config import load_config
 from joulefed.deployment.bundles import Deployment
@@ -43,6 +44,7 @@ def run_command(
     ] = None,
     readings: Annotated[Path | None, typer.Option(help="The CSV file that `sensor run` reads.")] = None,
     mappings: ColumnOption = None,
+    time_zone: TimeZoneOption = None,
     is_mqtt: Annotated[
         bool | None,
         typer.Option(
@@ -82,6 +84,8 @@ def run_command(
             rows = inventory.parse_rows(farm_rows[gateway.farm_id], enrollment.known_ids, enrollment.plot_ids)
             if mappings:
                 rows = [row._replace(settings=row.settings | {"columns": tuple(mappings)}) for row in rows]
+            if time_zone:
+                rows = [row._replace(settings=row.settings | {"time_zone": str(time_zone)}) for row in rows]
             new_count = enrollment.import_sensors(rows, uri, key_generation, readings, is_mqtt)
         notes += enrollment.notes
         new_counts[gateway.farm_id] = max(new_counts[gateway.farm_id], new_count)

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from datetime import tzinfo
 from pathlib import Path
 
 import numpy as np
@@ -27,6 +28,7 @@ class ReadingsFile:
     sensor_id: str | None  # The only sensor to read.
     mappings: Sequence[str]
     notes: list[str]
+    time_zone: tzinfo | None = None
 
     def __post_init__(self) -> None:
         self._trainer = load_trainer(self.gateway.model)
@@ -115,6 +117,7 @@ class ReadingsFile:
             allow_skipped_times=allow_skipped_times,
             notes=self.notes,
             content=self._content,
+            time_zone=self.time_zone,
         )
         if not by_sensor.keys() <= known_ids:
             raise InputError(

@@ -6,6 +6,7 @@ The key is kept beside the scouting files, whose readers know the true labels an
 import math
 import secrets
 from contextlib import suppress
+from datetime import tzinfo
 from pathlib import Path
 from typing import NamedTuple
 
@@ -43,11 +44,13 @@ class SharedImports(msgspec.Struct):
 
 
 def read_scouting_file(
-    path: Path, gateway: GatewayConfig, store: FarmStore, notes: list[str]
+    path: Path, gateway: GatewayConfig, store: FarmStore, notes: list[str], time_zone: tzinfo | None = None
 ) -> list[Observation]:
     value_range = load_trainer(gateway.model).observation_range
     now_s = WallClock(gateway.data_directory).get_unix_time()
-    return load_observations(path, gateway.farm_id, value_range, now_s, store.list_plot_ids(), notes)
+    return load_observations(
+        path, gateway.farm_id, value_range, now_s, store.list_plot_ids(), notes, time_zone
+    )
 
 
 def get_key_path(observations_path: Path, farm_id: str) -> Path:

@@ -3,6 +3,7 @@
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from datetime import tzinfo
 from pathlib import Path
 from typing import NamedTuple
 
@@ -55,7 +56,9 @@ class Predictor:
         readings_path: Path,
         mappings: Sequence[str] = (),
         farm_id: str | None = None,
+        time_zone: tzinfo | None = None,
     ) -> None:
+        self._time_zone = time_zone
         self._settings = settings
         self._fitted = FittedModel(model, {}, {}, {}, {})
         self._newest_version = model.version
@@ -72,6 +75,7 @@ class Predictor:
             known_ids=records,
             farm_id=farm_id,
             notes=self.notes,
+            time_zone=time_zone,
         )
         self.unenrolled_ids = sorted(self._readings.keys() - records.keys())
         for sensor_id in self.unenrolled_ids:
@@ -120,7 +124,13 @@ class Predictor:
     def load_labels(self, observations_path: Path, farm_id: str | None) -> LabelFile:
         plot_ids = {sensor.plot_id for sensor in self._sensors}
         rows = load_observations(
-            observations_path, farm_id, self._trainer.observation_range, self._now_s, plot_ids, self.notes
+            observations_path,
+            farm_id,
+            self._trainer.observation_range,
+            self._now_s,
+            plot_ids,
+            self.notes,
+            self._time_zone,
         )
         by_plot: dict[str, dict[int, float]] = defaultdict(dict)
         for plot_id, time_s, value, _ in sorted(rows):
