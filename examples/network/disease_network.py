@@ -1,4 +1,4 @@
-"""A user's trainer: a PyTorch network of 495,617 parameters that predicts disease from 48 hourly readings.
+"""A user's trainer: a PyTorch network of 496,225 parameters that predicts disease from 48 hourly readings.
 
 Run this file with a path to write the initial weights for `joulefed cluster init --initial-weights`.
 """
@@ -11,6 +11,7 @@ import torch
 from safetensors.torch import save_file
 from torch import nn
 
+from joulefed.learning.job_context import JobContext
 from joulefed.learning.labels import compute_bit_losses, compute_bit_probabilities, decode_label_bits
 from joulefed.learning.trainer import Evaluation, TrainedSlice
 from joulefed.modelfile import split_tensors
@@ -21,34 +22,48 @@ MAX_GAP_S = 2 * HOUR_S
 CHANNEL_MEANS = (20.0, 78.0)
 CHANNEL_SCALES = (8.0, 18.0)
 INPUT_COUNT = len(INPUT_OFFSETS_S) * len(CHANNEL_MEANS)
-HIDDEN_WIDTHS = (512, 768, 64)
-STEP_COUNT = 4
-LEARNING_RATE = 0.03
-INPUT_BIAS_SIGMA = 0.3
+ENCODER_WIDTH = 32
+HIDDEN_WIDTHS = (512, 512, 384)
+ENCODER_SIGMA = 2.0
+HIDDEN_GAIN = 4.0  # LayerNorm removes the scale of the weights, and large ones tolerate the gateways' noise.
+HIDDEN_BIAS_SIGMA = 1.2  # Without a first bias, LayerNorm would remove the magnitude of the features.
+HYPERPARAMETERS = {"learning_rate": 0.08, "decay_rate": 0.0, "step_count": 4}
+METRIC_RANGES = {"bias": (-0.25, 0.25)}
+DEFAULT_CONTEXT = JobContext(1, HYPERPARAMETERS)
+
+
+class DailyEncoder(nn.Module):
+    """Computes the same features of every hour, and returns their means over each of the two days."""
+
+    def __init__(self):
+        super().__init__()
+        self.linear = nn.Linear(len(CHANNEL_MEANS), ENCODER_WIDTH)
+
+    def forward(self, inputs):
+        hours = inputs.unflatten(1, (2, 24, len(CHANNEL_MEANS)))
+        return self.linear(hours).tanh().mean(dim=2).flatten(1)
 
 
 def build_network():
-    """LayerNorm uses no statistics of the batch, which in a job is a few days of one plot."""
-    layers = []
-    input_count = INPUT_COUNT
-    for width in HIDDEN_WIDTHS:
-        layers += [nn.Linear(input_count, width), nn.LayerNorm(width), nn.ReLU()]
-        input_count = width
-    return nn.Sequential(*layers, nn.Linear(input_count, 1), nn.Sigmoid(), nn.Flatten(0))
-
-
-def create_initial_tensors(network):
-    """Return a state dictionary that does not depend on PyTorch's global random state."""
+    """Return the untrained network. Its weights do not depend on PyTorch's random state."""
     generator = np.random.default_rng(0)
-    tensors = {name: tensor.clone() for name, tensor in network.state_dict().items()}
-    layers = [(name, layer) for name, layer in network.named_modules() if isinstance(layer, nn.Linear)]
-    for index, (name, layer) in enumerate(layers):
-        weight_sigma = 0 if index == len(layers) - 1 else 1 / math.sqrt(layer.in_features)
-        # Without a bias in the first layer, LayerNorm would remove the magnitude of the inputs.
-        bias_sigma = INPUT_BIAS_SIGMA if index == 0 else 0
-        for key, sigma in ((f"{name}.weight", weight_sigma), (f"{name}.bias", bias_sigma)):
-            tensors[key].numpy()[...] = generator.normal(0, sigma, tensors[key].shape)
-    return tensors
+
+    def draw_weights(layer, weight_sigma, bias_sigma):
+        for tensor, sigma in ((layer.weight, weight_sigma), (layer.bias, bias_sigma)):
+            tensor.detach().numpy()[...] = generator.normal(0, sigma, tensor.shape)
+        return layer
+
+    encoder = DailyEncoder()
+    draw_weights(encoder.linear, ENCODER_SIGMA, ENCODER_SIGMA)
+    layers = [encoder]
+    input_count = 2 * ENCODER_WIDTH
+    for index, width in enumerate(HIDDEN_WIDTHS):
+        bias_sigma = HIDDEN_BIAS_SIGMA if index == 0 else 0
+        linear = draw_weights(nn.Linear(input_count, width), HIDDEN_GAIN / math.sqrt(input_count), bias_sigma)
+        # Unlike batch normalization, it needs no statistics of a job's examples, which are all of one plot.
+        layers += [linear, nn.LayerNorm(width), nn.Tanh()]
+        input_count = width
+    return nn.Sequential(*layers, draw_weights(nn.Linear(input_count, 1), 0, 0), nn.Sigmoid(), nn.Flatten(0))
 
 
 def build_inputs(readings, times_s):
@@ -69,11 +84,13 @@ class NetworkTrainer:
     history_s = 47 * HOUR_S + MAX_GAP_S
     observation_range = (0.0, 1.0)
     accepts_randomized_labels = True
+    hyperparameter_defaults = HYPERPARAMETERS
+    metric_ranges = METRIC_RANGES
 
     def __init__(self, layout, network=None):
         self.layout = layout
         self.network = build_network() if network is None else network
-        self.initial_tensors = create_initial_tensors(self.network)
+        self.initial_tensors = {name: tensor.clone() for name, tensor in self.network.state_dict().items()}
         self.shapes = {name: tuple(tensor.shape) for name, tensor in self.initial_tensors.items()}
 
     def initialize_weights(self):
@@ -84,14 +101,16 @@ class NetworkTrainer:
     def choose_blocks(self, attributes, max_block_count):
         return np.arange(self.layout.block_count, dtype=np.uint32)
 
-    def train_slice(self, model_slice, readings, observations):
+    def train_slice(self, model_slice, readings, observations, context=DEFAULT_CONTEXT):
         inputs, is_covered = build_inputs(readings, observations.times_s)
         if len(inputs) == 0:
             return TrainedSlice(model_slice.values, 0)
         bits, flip_probabilities = map(torch.from_numpy, decode_label_bits(observations.values[is_covered]))
         self.load_network(model_slice.values).train()
-        optimizer = torch.optim.SGD(self.network.parameters(), LEARNING_RATE)
-        for _ in range(STEP_COUNT):
+        settings = context.hyperparameters
+        learning_rate = settings["learning_rate"] / (1 + settings["decay_rate"] * context.round_id)
+        optimizer = torch.optim.SGD(self.network.parameters(), learning_rate)
+        for _ in range(settings["step_count"]):
             optimizer.zero_grad()
             probabilities = compute_bit_probabilities(self.network(inputs), flip_probabilities)
             nn.functional.binary_cross_entropy(probabilities, bits).backward()
@@ -112,6 +131,10 @@ class NetworkTrainer:
             risks[is_covered] = self.load_network(model_slice.values).eval()(inputs).numpy()
         return risks
 
+    def compute_metrics(self, predictions, labels):
+        errors = compute_bit_probabilities(predictions, labels.flip_probabilities) - labels.bits
+        return {"bias": errors.mean()}
+
     def load_network(self, values):
         views = split_tensors(values, self.shapes)
         for name, tensor in self.network.state_dict().items():
@@ -124,4 +147,4 @@ class NetworkTrainer:
 
 
 if __name__ == "__main__":
-    save_file(create_initial_tensors(build_network()), sys.argv[1])
+    save_file(build_network().state_dict(), sys.argv[1])
