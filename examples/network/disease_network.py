@@ -28,7 +28,7 @@ ENCODER_SIGMA = 2.0
 HIDDEN_GAIN = 4.0  # LayerNorm removes the scale of the weights, and large ones tolerate the gateways' noise.
 HIDDEN_BIAS_SIGMA = 1.2  # Without a first bias, LayerNorm would remove the magnitude of the features.
 HYPERPARAMETERS = {"learning_rate": 0.08, "decay_rate": 0.0, "step_count": 4}
-METRIC_RANGES = {"bias": (-0.25, 0.25)}
+METRIC_RANGES = {"bias": (-1.0, 1.0)}
 DEFAULT_CONTEXT = JobContext(1, HYPERPARAMETERS)
 
 
@@ -133,7 +133,7 @@ class NetworkTrainer:
 
     def compute_metrics(self, predictions, labels):
         errors = compute_bit_probabilities(predictions, labels.flip_probabilities) - labels.bits
-        return {"bias": errors.mean()}
+        return {"bias": errors}
 
     def load_network(self, values):
         views = split_tensors(values, self.shapes)

@@ -8,7 +8,8 @@ import pytest
 
 from joulefed.errors import InputError
 from joulefed.learning.job_context import change_hyperparameters, get_hyperparameter_defaults
-from joulefed.learning.metrics import compute_bounded_metrics, get_metric_ranges
+from joulefed.learning.metrics import compute_metric_means, get_metric_ranges
+from joulefed.learning.trainer import TrainerError
 
 TRAINER = SimpleNamespace(hyperparameter_defaults={"rate": 0.1, "steps": 4, "is_warm": False, "kind": "sgd"})
 
@@ -31,13 +32,21 @@ def test_invalid_defaults_are_refused(defaults):
         get_hyperparameter_defaults(SimpleNamespace(hyperparameter_defaults=defaults))
 
 
-def test_only_declared_metrics_leave_clipped_and_in_256_levels():
+def compute_means(arrays):
     trainer = SimpleNamespace(
-        observation_range=(0, 1),
-        metric_ranges={"high": (0, 1), "exact": (0, 255), "missing": (0, 1), "undefined": (0, 1)},
-        compute_metrics=lambda *_: {"high": 1e30, "exact": 17.123457, "undefined": math.nan, "reading": 21.5},
+        observation_range=(0, 1), metric_ranges={"error": (-1, 1)}, compute_metrics=lambda *_: arrays
     )
-    assert compute_bounded_metrics(trainer, np.zeros(4), np.zeros(4, np.float32)) == {"high": 1, "exact": 17}
+    return compute_metric_means(trainer, np.zeros(4), np.zeros(4, np.float32))
+
+
+def test_only_declared_metrics_leave_and_each_label_is_clipped():
+    assert compute_means({"error": [1e30, -1, -1, -1], "reading": [21.5] * 4}) == {"error": 0.25}
+
+
+@pytest.mark.parametrize("values", [17.25, [0, 0, 0], [0, 0, 0, math.nan]])
+def test_metric_needs_a_number_per_label(values):
+    with pytest.raises(TrainerError, match="4 numbers"):
+        compute_means({"error": values})
 
 
 @pytest.mark.parametrize(

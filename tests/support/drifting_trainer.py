@@ -43,4 +43,4 @@ class DriftingTrainer:
         return np.full(len(times_s), float(model_slice.values[0, 0]))
 
     def compute_metrics(self, predictions, labels):
-        return {"mean_risk": predictions.mean(), "undeclared": 17.25}
+        return {"mean_risk": predictions, "undeclared": predictions}

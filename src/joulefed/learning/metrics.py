@@ -1,6 +1,5 @@
-"""A trainer's own metrics. They leave the farm, so they get no readings, and each is one of 256 values."""
+"""A trainer's own metrics. They leave the farm, so they get no readings, and are means of bounded values."""
 
-import math
 import re
 from collections.abc import Mapping
 
@@ -9,11 +8,11 @@ import numpy as np
 from joulefed.errors import InputError
 from joulefed.learning.blocks import Floats, Values
 from joulefed.learning.labels import decode_label_bits
-from joulefed.learning.trainer import Trainer
+from joulefed.learning.trainer import Trainer, TrainerError
 from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.training import MAX_METRIC_COUNT, METRIC_NAME_PATTERN
 
-LEVEL_COUNT = 256
+LEVEL_COUNT = 1025
 
 
 def get_metric_ranges(trainer: Trainer) -> Mapping[str, tuple[float, float]]:
@@ -31,22 +30,31 @@ def get_metric_ranges(trainer: Trainer) -> Mapping[str, tuple[float, float]]:
     return ranges
 
 
-def compute_bounded_metrics(trainer: Trainer, predictions: Floats, labels: Values) -> dict[str, float]:
-    """Call the trainer's `compute_metrics`, and keep the declared ones that are finite."""
+def compute_metric_means(trainer: Trainer, predictions: Floats, labels: Values) -> dict[str, float]:
+    """Return the mean of each declared metric over the labels, as a fraction of its range.
+
+    Each label's value is clipped to the range, so one label changes a mean by at most 1 / len(labels).
+    """
     ranges = get_metric_ranges(trainer)
-    if not ranges:
+    if not ranges or not np.isfinite(predictions).all():
         return {}
-    is_predicted = np.isfinite(predictions)
-    label_bits = decode_label_bits(labels[is_predicted], trainer.observation_range)
-    bounded_predictions = predictions[is_predicted].clip(*trainer.observation_range)
-    values = trainer.compute_metrics(bounded_predictions, label_bits)  # type: ignore[attr-defined]
-    metrics = {}
+    label_bits = decode_label_bits(labels, trainer.observation_range)
+    bounded_predictions = predictions.clip(*trainer.observation_range)
+    arrays = trainer.compute_metrics(bounded_predictions, label_bits)  # type: ignore[attr-defined]
+    means = {}
     for name, (low, high) in ranges.items():
-        value = float(values.get(name, math.nan))
-        if math.isfinite(value):
-            level = round((min(max(value, low), high) - low) / (high - low) * (LEVEL_COUNT - 1))
-            metrics[name] = float(min(low + (high - low) * level / (LEVEL_COUNT - 1), high))
-    return metrics
+        values = np.asarray(arrays[name], np.float64)
+        if values.shape != labels.shape or np.isnan(values).any():
+            raise TrainerError(f"compute_metrics did not return {len(labels)} numbers for {name!r}")
+        means[name] = float((values.clip(low, high).mean() - low) / (high - low))
+    return means
+
+
+def round_metric(fraction: float, value_range: tuple[float, float]) -> float:
+    """Return the nearest of LEVEL_COUNT values of `value_range`."""
+    low, high = value_range
+    level = round(min(max(fraction, 0.0), 1.0) * (LEVEL_COUNT - 1))
+    return float(min(low + (high - low) * level / (LEVEL_COUNT - 1), high))
 
 
 def _is_valid_range(value_range: object) -> bool:

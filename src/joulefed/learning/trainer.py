@@ -35,7 +35,7 @@ class Trainer(Protocol):
     `labels.decode_label_bits` gives it their bits and flip probabilities.
     The optional method `fit_corrections` maps `corrections.PlotExamples` to `corrections.Corrections`.
     With the attribute `hyperparameter_defaults`, `train_slice` gets a `JobContext` as a fourth argument.
-    With `metric_ranges`, `compute_metrics` maps predictions and `labels.LabelBits` to those metrics.
+    With `metric_ranges`, `compute_metrics` maps predictions and `labels.LabelBits` to each label's values.
     """
 
     @property

@@ -183,9 +183,11 @@ def build_model_terms(view: View, version_id: int) -> tuple[ModelTerms, ...]:
     copy = None
     if training.last_copy is not None and training.last_copy[0] == entry.version:
         copy = VersionCopy(entry.version, version_id, training.last_copy[1])
-    gateway_count = sum(head.gateway_count for head in view.heads) if view.control.model.is_validated else 0
+    is_custom = view.control.model.is_validated
+    gateway_count = sum(head.gateway_count for head in view.heads) if is_custom else 0
     terms = ModelTerms(
         noise_std=entry.settings.noise_std,
+        quorum=entry.settings.quorum if is_custom else 0,
         hyperparameters=entry.settings.hyperparameters or None,
         best_version=training.best_version,
         pinned_version=training.pinned_version,

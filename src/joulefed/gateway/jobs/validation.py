@@ -2,10 +2,9 @@
 
 The scores leave the farm. So they use only randomized labels, and the gateway computes them itself from the
 trainer's predictions. Exact losses of many versions would still be as many equations in the readings. So a
-farm that adds noise to its batches adds some to each loss too, and sends none of the trainer's own metrics.
+farm that adds noise to its batches adds some to each loss and each of the trainer's metrics too.
 """
 
-import asyncio
 import os
 import random
 import zlib
@@ -30,15 +29,15 @@ from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
 from joulefed.learning.blocks import BLOCK_DTYPE, Blocks, Floats, Values
 from joulefed.learning.held_out import compute_validation_losses
 from joulefed.learning.history_sample import choose_sample
-from joulefed.learning.metrics import compute_bounded_metrics
+from joulefed.learning.metrics import compute_metric_means, get_metric_ranges, round_metric
 from joulefed.learning.noise import draw_normals
-from joulefed.learning.series import MAX_OBSERVATION_COUNT, Observations, Readings, encode_rows
+from joulefed.learning.series import Observations, Readings, encode_rows
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.training import MAX_HELD_OUT_COUNT, MAX_VALIDATION_LOSS, Validation, VersionLoss
 
 MIN_LABEL_COUNT = 4  # The loss on fewer would say much about the readings of one day.
-LOSS_SUM_NOISE_STD = 1.0  # About the loss of one label.
-MAX_SENSOR_COUNT = MAX_HELD_OUT_COUNT // MAX_OBSERVATION_COUNT
+SUM_NOISE_STD = 1.0  # About the loss of one label, or the range of a metric.
+MAX_SENSOR_COUNT = 64  # Each costs a call to the trainer per version.
 # Of the time from a version to the next round: after the fleet's fetches, and before the leader's decision.
 DELAY_FRACTIONS = (0.05, 0.3)
 
@@ -65,8 +64,8 @@ class Validator:
     declarer: Declarer
     clock: Clock
     adds_noise: bool
-    # By version and label tag. A second draw for the same loss would average the first away.
-    _noise: dict[tuple[int, int], float] = field(default_factory=dict)
+    # By version, label tag and metric. A second draw for the same sum would average the first away.
+    _noise: dict[tuple[int, int, str], float] = field(default_factory=dict)
     # By version and digest of the inputs: each version is scored several times.
     _predictions: dict[tuple[int, int], Floats] = field(default_factory=dict)
 
@@ -98,7 +97,6 @@ class Validator:
                 continue
             if self.labels.farm is farm:  # Otherwise the key may have changed.
                 self.declarer.set_validation(validation)
-            await asyncio.sleep(0)
 
     def _list_versions(self) -> list[int]:
         """Return none unless the farm is in the fleet's sample."""
@@ -128,26 +126,32 @@ class Validator:
         rows = np.concatenate(prediction_parts, axis=1)
         by_version = {model.version: row for model, row in zip(models, rows, strict=True)}
         losses = compute_validation_losses(by_version, labels, self.trainer.observation_range)
-        if self.adds_noise:
-            losses = self._add_noise(losses, label_tag, len(covered_labels))
-        results = tuple(
-            VersionLoss(version, float(f"{losses[version]:.5g}"), self._compute_metrics(row, labels))
-            for version, row in by_version.items()
-        )
-        return Validation(label_tag, len(covered_labels), results)
+        self._noise = {
+            key: value for key, value in self._noise.items() if key[0] in losses and key[1] == label_tag
+        }
+        label_count = len(covered_labels)
+        results = []
+        for version, row in by_version.items():
+            loss = losses[version] + self._draw_noise(version, label_tag, "") / label_count
+            metrics = {}
+            for name, mean in self._compute_metrics(row, labels).items():
+                fraction = mean + self._draw_noise(version, label_tag, name) / label_count
+                metrics[name] = round_metric(fraction, get_metric_ranges(self.trainer)[name])
+            loss = float(f"{min(max(loss, 0.0), MAX_VALIDATION_LOSS):.5g}")
+            results.append(VersionLoss(version, loss, metrics or None))
+        return Validation(label_tag, label_count, tuple(results))
 
-    def _add_noise(self, losses: Mapping[int, float], label_tag: int, label_count: int) -> dict[int, float]:
-        keys = [(version, label_tag) for version in losses]
-        self._noise = {key: self._noise.get(key, float(draw_normals(1, os.urandom)[0])) for key in keys}
-        noised = {}
-        for version, loss in losses.items():
-            loss += LOSS_SUM_NOISE_STD * self._noise[version, label_tag] / label_count
-            noised[version] = min(max(loss, 0.0), MAX_VALIDATION_LOSS)
-        return noised
+    def _draw_noise(self, version: int, label_tag: int, metric_name: str) -> float:
+        """Return the noise of a sum over the labels. The loss has an empty `metric_name`."""
+        if not self.adds_noise:
+            return 0.0
+        draw = SUM_NOISE_STD * float(draw_normals(1, os.urandom)[0])
+        return self._noise.setdefault((version, label_tag, metric_name), draw)
 
     def _collect_examples(self, farm: Farm, histories: Mapping[str, Observations]) -> list[_Examples]:
         examples: list[_Examples] = []
         placements = list_placements(farm.sensors, farm.retirements)
+        sample_count = MAX_HELD_OUT_COUNT // min(max(len(placements), 1), MAX_SENSOR_COUNT)
         for placement in sorted(placements, key=lambda item: zlib.crc32(item.sensor.sensor_id.encode())):
             sensor = placement.sensor
             span_s = self.readings.read_span(sensor.sensor_id)
@@ -156,7 +160,7 @@ class Validator:
             after_s = max(span_s.min() - 1, placement.after_s)
             until_s = min(span_s.max(), placement.until_s) + self.trainer.history_s
             history = histories[sensor.plot_id].select_range(after_s, until_s)
-            rows = choose_sample(len(history.times_s), sensor.plot_id, 0)
+            rows = choose_sample(len(history.times_s), sensor.plot_id, 0, sample_count)
             labels = Observations(history.times_s[rows], history.values[rows])
             if len(rows) == 0:
                 continue
@@ -200,14 +204,12 @@ class Validator:
         predictions = self.trainer.predict_values(model_slice, item.readings, item.labels.times_s)
         return np.asarray(predictions, np.float64).reshape(len(item.labels.times_s))
 
-    def _compute_metrics(self, predictions: Floats, labels: Values) -> dict[str, float] | None:
-        if self.adds_noise:
-            return None
+    def _compute_metrics(self, predictions: Floats, labels: Values) -> dict[str, float]:
         try:
-            return compute_bounded_metrics(self.trainer, predictions, labels) or None
+            return compute_metric_means(self.trainer, predictions, labels)
         except Exception as error:
             logger.warning("metrics_not_computed", error=str(error))
-            return None
+            return {}
 
 
 def _compute_label_tag(observations: Mapping[str, Observations]) -> int:

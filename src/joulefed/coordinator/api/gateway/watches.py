@@ -13,15 +13,16 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
+from joulefed.coordinator.api.gateway.fetches import get_version_id
 from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY
 from joulefed.coordinator.api.gateway.replies import ReplyCallback
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY
-from joulefed.coordinator.state.rounds import build_round_status
+from joulefed.coordinator.state.rounds import build_model_terms, build_round_status
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.identity import Identity
-from joulefed.protocol.messages import MIN_PROTOCOL_VERSION, ModelTerms, Reply, RoundChanged, WatchRound
+from joulefed.protocol.messages import MIN_PROTOCOL_VERSION, Reply, RoundChanged, WatchRound
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import SLICED_BITS
 from joulefed.protocol.tensors import TENSOR_PROTOCOL_VERSION
@@ -112,13 +113,11 @@ class RoundWatches:
             is_available = False
         view, now_s = tracker.view, tracker.clock.get_time()
         status = build_round_status(view, now_s)
-        settings = view.round.settings
-        reply = RoundChanged(status, settings.precision_bits)
-        if view.control.model.is_validated:
-            reply = replace(reply, models=(ModelTerms(noise_std=settings.noise_std, quorum=settings.quorum),))
+        models = build_model_terms(view, get_version_id(view.round.model))
+        reply = RoundChanged(status, view.round.settings.precision_bits, models)
         message = msgspec.Raw(encode_message(reply))
         # Release 0.4.0 would stop at a precision that it does not know. Every round accepts more bits.
-        previous_reply = replace(reply, precision_bits=max(reply.precision_bits, SLICED_BITS))
+        previous_reply = replace(reply, precision_bits=max(reply.precision_bits, SLICED_BITS), models=())
         previous_message = msgspec.Raw(encode_message(previous_reply))
         # A watch that started during the read needs another.
         for watch in [
