@@ -9,7 +9,7 @@ demo: setup
 # Under PYTHONDONTWRITEBYTECODE, each of the tests' 600 processes would otherwise compile the package again.
 test: lint
 	.venv/bin/python -m compileall -q src tests
-	.venv/bin/pytest --numprocesses 3 --dist loadfile --no-loadscope-reorder $(PYTEST_ARGS)
+	.venv/bin/pytest --numprocesses auto --dist loadfile --no-loadscope-reorder $(PYTEST_ARGS)
 
 lint: setup-test
 	.venv/bin/ruff check .

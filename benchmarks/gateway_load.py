@@ -14,6 +14,7 @@ import time
 from collections import Counter
 from contextlib import AsyncExitStack
 from pathlib import Path
+from typing import ClassVar
 
 import numpy as np
 import structlog
@@ -39,16 +40,26 @@ from load.resources import measure_cpu_time, measure_peak_rss
 TRAINER = load_trainer(ModelSettings())
 HOUR_COUNT = 240
 SENSORS_PER_PLOT = 4
+JOB_CPU_S = 0.1
+START_TIMEOUT_S = 120.0
 
 
 class LoadHardware(FileHardware):
     """Pads its readings to `raw_bytes`, and records check-in latencies and job states."""
+
+    _readings_by_content: ClassVar[dict] = {}
 
     def __init__(self, config):
         super().__init__(config, TRAINER)
         self.latencies_s = []
         self.job_counts = Counter()
         self._check_in_started_at_s = 0.0
+
+    def _parse_readings(self, content):
+        """All sensors share one file and one event loop, which a parse per sensor would block for minutes."""
+        if content not in self._readings_by_content:
+            self._readings_by_content[content] = super()._parse_readings(content)
+        return self._readings_by_content[content]
 
     async def wait_for_power(self):
         await self.sleep_until_round(0, 0.0)
@@ -70,12 +81,13 @@ class LoadHardware(FileHardware):
         self.job_counts[state.name.lower()] += 1
 
 
-def enroll_farm(gateway, uri, sensor_count):
+def enroll_farm(gateway, uri, sensor_count, period_s):
     """Write the gateway's store and a CSV file of readings, and return the sensors' configurations."""
     directory = gateway.data_directory.parent
     times_s = int(time.time()) - 3600 * np.arange(HOUR_COUNT)[::-1]
     rows = [f"{time_s},{random.uniform(12, 30):.1f},{random.uniform(70, 100):.1f}" for time_s in times_s]
-    (directory / "readings.csv").write_text("\n".join([",".join(("time", *TRAINER.channel_names)), *rows]))
+    header = ",".join(("time", *TRAINER.channel_names))
+    (directory / "readings.csv").write_text("".join(f"{line}\n" for line in (header, *rows)))
     configs, records = [], []
     for index in range(sensor_count):
         config = FileSensorConfig(
@@ -85,7 +97,9 @@ def enroll_farm(gateway, uri, sensor_count):
             readings_file=directory / "readings.csv",
             state_file=directory / "states" / f"{index}.json",
             incremental_uploads=False,  # Whole uploads are the higher load.
-            train_s=60.0,  # Declared only: slower than an offload, so the planner fills the gateway's pool.
+            wake_window_s=min(period_s / 4, 30.0),
+            # Declared only: slower than an offload, so the planner fills the gateway's pool.
+            train_s=min(period_s / 2, 60.0),
         )
         plot_id = f"plot-{index // SENSORS_PER_PLOT}"
         record = SensorRecord(
@@ -140,18 +154,20 @@ async def measure_gateway(options):
         operator = await stack.enter_async_context(OperatorClient(cluster.client_config))
         await operator.wait_until_ready()
         port = stack.enter_context(reserve_ports("127.0.0.1"))
-        config = build_gateway_config(cluster, "farm", listen_port=port)
+        config = build_gateway_config(cluster, "farm", listen_port=port, job_cpu_s=JOB_CPU_S)
         uri = f"{'coap+tcp' if options.transport == 'tcp' else 'coap'}://127.0.0.1:{port}"
-        sensor_configs = enroll_farm(config, uri, options.sensors)
+        sensor_configs = enroll_farm(config, uri, options.sensors, options.period)
         gateway = stack.enter_context(run_gateway(config))
-        while gateway.poll() is None and not (config.data_directory / "model.bin").exists():
-            await asyncio.sleep(0.1)
+        async with asyncio.timeout(START_TIMEOUT_S):
+            while gateway.poll() is None and not (config.data_directory / "model.bin").exists():
+                await asyncio.sleep(0.1)
 
         fleet = [LoadHardware(sensor_config) for sensor_config in sensor_configs]
         transports = [await stack.enter_async_context(SensorTransport()) for _ in fleet]
         for arguments in zip(sensor_configs, fleet, transports, strict=True):
             stack.callback(asyncio.create_task(Sensor(*arguments, TRAINER).run()).cancel)
-        cpu_times_s, peak_core_count = await run_rounds(operator, gateway, fleet, options.rounds)
+        async with asyncio.timeout(START_TIMEOUT_S + (options.rounds + 2) * options.period):
+            cpu_times_s, peak_core_count = await run_rounds(operator, gateway, fleet, options.rounds)
         latencies_s = np.concatenate([hardware.latencies_s for hardware in fleet])
         return {
             "sensor_count": options.sensors,

@@ -22,7 +22,7 @@ from joulefed.gateway.store.readings import FILE_NAME, ReadingsStore
 from joulefed.learning.series import Readings
 from joulefed.learning.wetness import CHANNEL_NAMES
 from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
-from load.pilot import GATEWAY, HOST, OPERATOR, REPLICA, Pilot
+from load.pilot import GATEWAY, HOST, OPERATOR, Pilot
 from load.resources import list_process_tree, measure_cpu_time, measure_peak_rss
 from tests.support.mqtt import Broker, build_chirpstack_uplink, build_things_stack_uplink
 
@@ -73,10 +73,9 @@ async def measure_gateway(options):
         )
         gateway = pilot.start_daemon("gateway", GATEWAY)
         gateway.cpu_affinity([max(os.sched_getaffinity(0))])
-        async with asyncio.timeout(120):
-            while not pilot.count_log_events("gateway", "mqtt_subscribed"):
-                await asyncio.sleep(0.2)
-        pilot.start_daemon("coordinator", REPLICA)
+        pilot.wait_for_log_event("gateway", "mqtt_subscribed")
+        pilot.start_replica()
+        pilot.wait_for_log_event("gateway", "declared")
         cpu_times_s, forecast_times_s = [measure_cpu_time(list_process_tree(gateway.pid))], []
         for index in range(options.rounds):
             started_s = time.monotonic()

@@ -11,7 +11,7 @@ import sys
 import time
 
 from load.command_line import parse_count, parse_duration, run_benchmark
-from load.pilot import GATEWAY, HOST, OPERATOR, REPLICA, Pilot
+from load.pilot import GATEWAY, HOST, OPERATOR, Pilot
 
 HOUR_COUNT = 64 * 24
 
@@ -50,7 +50,7 @@ async def measure_offloads(options):
             lambda: CountingRelay(pilot.coap_port), (HOST, pilot.spare_port)
         )
         pilot.callback(transport.close)
-        pilot.start_daemon("coordinator", REPLICA, options.replica_python)
+        pilot.start_replica(options.replica_python)
         pilot.start_daemon("gateway", GATEWAY, options.gateway_python)
         pilot.start_daemon("sensor", "sensors/farm/s.toml", options.sensor_python)
         sizes = []

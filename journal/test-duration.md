@@ -101,3 +101,8 @@ What did not help, or was not tried:
 - jemalloc, tcmalloc and huge pages were within the noise. conda-forge's Python was as fast as Debian's, and brings its own SQLite and OpenSSL.
 - A fork server could save most of the imports, about a fifth of all CPU time. It would change the parents and process groups on which the fault tests rely.
 - The longest files have no duplicate tests. Anything more needs fewer checks or a faster product.
+
+## The number of workers
+
+`make test` always ran three workers. It now runs one per two usable cores, from 3 to 16 (`tests/conftest.py`), so 2 cores run as before. A file stays on one worker, so the longest file
+bounds the gain: `test_supervisor.py` with four other files took 321 s on three cores. Clusters reserve their ports or draw their own loopback network, and the exclusive file still runs alone.

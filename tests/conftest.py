@@ -8,6 +8,8 @@ from pathlib import Path
 import pytest
 from xdist.scheduler import LoadFileScheduling
 
+from joulefed.runtime.limits import count_cores
+
 # These run clusters for half a minute or more, and are listed longest first.
 LONG_FILES = [
     "tests/faults/test_schedules.py",
@@ -31,6 +33,10 @@ LONG_FILES = [
 # No other test runs beside these. A stage of this schedule needs over 60 s of CPU time, and may take 120 s.
 EXCLUSIVE_FILES = ["tests/faults/test_restore_schedule.py"]
 
+MIN_WORKER_COUNT = 3  # They keep two cores busy.
+MAX_WORKER_COUNT = 16  # With more, the longest file would still set the duration.
+CORES_PER_WORKER = 2  # A test's cluster has about ten processes, whose timeouts need spare CPU.
+
 _CPU_LOCK = pytest.StashKey()
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -52,6 +58,10 @@ class TwoEndedScheduling(LoadFileScheduling):
         if node.gateway.id == "gw0" and shared_files:
             self.workqueue.move_to_end(shared_files[-1], last=False)
         super()._assign_work_unit(node)
+
+
+def pytest_xdist_auto_num_workers():
+    return min(max(count_cores() // CORES_PER_WORKER, MIN_WORKER_COUNT), MAX_WORKER_COUNT)
 
 
 def pytest_xdist_make_scheduler(config, log):

@@ -4,8 +4,9 @@ import json
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Iterable, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import psutil
@@ -18,6 +19,7 @@ HOST = "127.0.0.1"
 REPLICA = "cluster/replicas/replica-1/replica.toml"
 GATEWAY = "cluster/gateways/farm/shed/gateway.toml"
 OPERATOR = "cluster/clients/operator/client.toml"
+START_TIMEOUT_S = 120.0
 
 
 class Pilot(ExitStack):
@@ -58,5 +60,26 @@ class Pilot(ExitStack):
         )
         return self.enter_context(run_daemon(arguments, log_path, python=python or self._python))
 
+    def start_replica(self, python: str | None = None) -> psutil.Popen:
+        """Return once it has answered the operator. Until then, a pilot may hold back a new gateway."""
+        process = self.start_daemon("coordinator", REPLICA, python)
+        deadline_s = time.monotonic() + START_TIMEOUT_S
+        while True:
+            with suppress(JoulefedError):
+                if self.run_command(f"status --config {OPERATOR}", python)["model_version"] is not None:
+                    return process
+            if process.poll() is not None or time.monotonic() > deadline_s:
+                raise JoulefedError(f"the replica did not start: {self.read_log('coordinator')[-1000:]}")
+
+    def wait_for_log_event(self, role: str, event: str) -> None:
+        deadline_s = time.monotonic() + START_TIMEOUT_S
+        while not self.count_log_events(role, event):
+            if time.monotonic() > deadline_s:
+                raise JoulefedError(f"the {role} logged no event={event}: {self.read_log(role)[-1000:]}")
+            time.sleep(0.2)
+
+    def read_log(self, role: str) -> str:
+        return (self.directory / f"{role}.log").read_text()
+
     def count_log_events(self, role: str, event: str) -> int:
-        return (self.directory / f"{role}.log").read_text().count(f'"{event}"')
+        return self.read_log(role).count(f'"{event}"')
