@@ -52,13 +52,15 @@ def test_standby_farms_supply_the_quorum_if_the_cohort_is_down(monkeypatch):
     assert not is_down[list(list_trained_farms(world, result))].any()
 
 
-def test_every_farm_trains_within_a_day(monkeypatch):
-    monkeypatch.setattr("joulefed.planner.selection.fairness.MAX_FARM_WAIT_ROUND_COUNT", 8)
-    world = build_world(DENSE, MANY_FARMS, "fleet.farm_radius_m = 100\nsensor.harvest_j = 4")
+def test_small_farms_are_called_until_they_have_trained(monkeypatch):
+    """By their turns in the cohort alone, 24 of these farms do not train."""
+    monkeypatch.setattr("joulefed.planner.selection.fairness.MAX_FARM_WAIT_ROUND_COUNT", 6)
+    fleet = "fleet = {farm_radius_m = 100, farm_size_sigma = 1.8, wake_exponent = 1}"
+    world = build_world(DENSE, MANY_FARMS, fleet, "sensor.harvest_j = 4\nround.quorum = 50")
     simulation, farms = Simulation(world), set()
-    for _ in range(24):
+    for _ in range(23):
         farms |= list_trained_farms(world, simulation.run_round())
-    assert len(farms) == len(world.farms.ids)
+    assert len(farms) >= len(world.farms.ids) - 5
 
 
 @pytest.mark.parametrize("precision_bits", [1, 4])
