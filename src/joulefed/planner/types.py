@@ -177,3 +177,4 @@ class PartitionForecast(msgspec.Struct, frozen=True, array_like=True):
     # For the size of the next cohort: the gateways that could stand by, and the jobs that they could run.
     rotating_gateway_count: int = 0
     supply_count: float = 0.0
+    wake_window_s: float = 0.0  # From the opening to the usual end of the check-ins.

@@ -4,12 +4,12 @@ import msgspec
 import numpy as np
 
 from joulefed.coordinator.log.records import View
+from joulefed.planner.estimates.arrivals import DEFAULT_WINDOW_S
 from joulefed.planner.ledger.costs import compute_costs
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 
-WAKE_WINDOW_S = 32.0
 REPORT_DELAY_S = 10.0  # A gateway may collect check-ins for so long.
 # Fractions of the deadline.
 MIN_WARNING_FRACTION = 0.1
@@ -33,7 +33,7 @@ CAUSES = {
     DecisionReason.NO_LINK: "it has no link to a running gateway",
     DecisionReason.ROUND_NOT_OPEN: "it checked in while no round was open",
     DecisionReason.UNREGISTERED: "it has not sent its profile",
-    DecisionReason.LAYOUT_MISMATCH: "its model has another layout",
+    DecisionReason.LAYOUT_MISMATCH: "it states another model layout or trainer than the cluster's",
     DecisionReason.QUARANTINED: "its farm is in quarantine",
     DecisionReason.STALE_REPORT: "its report predates a restore, or its counters have gone back",
     DecisionReason.LAST_RESORT: (
@@ -139,7 +139,8 @@ def find_round_warning(view: View, now_s: float) -> str | None:
     deadline_s = entry.settings.deadline_s
     elapsed_s = now_s - entry.opened_at_s
     forecasts = [head.forecast for head in view.heads]
-    wake_end_s = min(WAKE_WINDOW_S + REPORT_DELAY_S, MAX_WAKE_FRACTION * deadline_s)
+    window_s = max(forecast.wake_window_s for forecast in forecasts) or DEFAULT_WINDOW_S
+    wake_end_s = min(window_s + REPORT_DELAY_S, MAX_WAKE_FRACTION * deadline_s)
     if entry.phase is not RoundPhase.OPEN or elapsed_s < max(wake_end_s, MIN_WARNING_FRACTION * deadline_s):
         return None
     if not counts.check_in_count:

@@ -96,6 +96,7 @@ class Snapshot(Tally):
             tallied_counts=(self.estimate_updates(tallied_count), tallied_count),
             healthy_update_count=self.healthy_update_count,
             last_resort_count=self.last_resort_count,
+            wake_window_s=state.arrivals.window_s,
         )
 
     def _get_conditions(self, now_s: float) -> tuple[object, ...]:
