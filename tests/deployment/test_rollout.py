@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from joulefed.config import AnyConfig, load_config
 from joulefed.deployment import installation
@@ -13,7 +14,9 @@ from joulefed.deployment.access import find_gateway_serials
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.fleet_checks import find_gateway_problems, list_gateways
 from joulefed.errors import InputError, JoulefedError
+from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.learning.blocks import parse_blocks
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.identity import Role
 from joulefed.protocol.membership import Member, Membership, ReplicaAddress
@@ -149,6 +152,27 @@ def test_bundle_of_a_new_cluster_brings_its_replicas():
     install_bundle("north/barn")
     (address,) = MembershipCache(load_config(INSTALLED / "gateway.toml", AnyConfig)).membership.addresses
     assert address.host == "127.0.0.2"
+
+
+@pytest.mark.parametrize("options", [(), ("--replace-sensors",)])
+def test_bundle_of_a_new_cluster_brings_its_model(options):
+    text = "farm_id,sensor_id,variety\nnorth,s1,Merlot\nsouth,s2,Merlot"
+    import_sensors(text)
+    install_bundle("north/barn")
+    path = INSTALLED / "gateway.toml"
+    path.write_text(path.read_text().replace("capacity = 60", "capacity = 7"))
+    former = load_config(path, GatewayConfig)
+    shutil.rmtree("cluster")
+    run_for_json("cluster", "init", "cluster", "--sensors=8", "--replica=127.0.0.2", "--parameter-count=512")
+    run_for_json("gateway", "enroll", "gateways.csv", "--cluster=cluster")
+    import_sensors(text)
+    install_bundle("north/barn", *options)
+    bundle = load_config(Path("cluster/gateways/north/barn/gateway.toml"), GatewayConfig)
+    assert load_config(path, GatewayConfig) == replace(former, model=bundle.model) != former
+    assert former.capacity == 7
+    with FarmStore(former.data_directory) as store:
+        (sensor,) = store.list_sensors()
+    assert parse_blocks(sensor.blocks, bundle.model.layout)[0] == 0
 
 
 @pytest.mark.parametrize("directory", [INSTALLED, Path("cluster/gateways/north/barn")])

@@ -219,7 +219,8 @@ async def test_sensor_with_another_trainer_of_the_same_layout_sits_out(farm):
     model = replace(MODEL, trainer="joulefed.learning.disease:DiseaseTrainer")
     hardware = await run_first_round(farm, "a", model=model)
     assert [reply.decision.reason for reply in hardware.replies] == [DecisionReason.LAYOUT_MISMATCH]
-    assert not farm.coordinator.list_check_ins()
+    await wait_until(farm.coordinator.list_check_ins)
+    assert all(item.has_other_model for item in farm.coordinator.list_check_ins())
 
 
 @pytest.mark.parametrize(

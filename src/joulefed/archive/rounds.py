@@ -54,6 +54,7 @@ _REASON_LIMITS = {
     DecisionReason.NO_LINK: RoundLimit.AIRTIME,
     DecisionReason.NO_LABELS: RoundLimit.LABELS,
     DecisionReason.QUARANTINED: RoundLimit.EXCLUDED,
+    DecisionReason.LAYOUT_MISMATCH: RoundLimit.EXCLUDED,
     DecisionReason.STALE_REPORT: RoundLimit.EXCLUDED,
 }
 _CLAUSES = {
@@ -64,7 +65,9 @@ _CLAUSES = {
     RoundLimit.AIRTIME: "radio airtime was the limit on {farms} ({sensors})",
     RoundLimit.LOSSES: "jobs were lost on {farms} ({sensors})",
     RoundLimit.LABELS: "there was nothing to train on at {farms} ({sensors})",
-    RoundLimit.EXCLUDED: "a revocation, a quarantine or stale reports excluded {farms} ({sensors})",
+    RoundLimit.EXCLUDED: (
+        "a revocation, a quarantine, stale reports or another model excluded {farms} ({sensors})"
+    ),
     RoundLimit.CAPACITY: "gateway capacity was full on {farms} ({sensors} without a slot)",
     RoundLimit.CORES: "jobs waited for the gateway cores of {farms} ({sensors})",
     RoundLimit.TRAINING: "local training was too slow on {farms} ({sensors})",

@@ -67,8 +67,8 @@ def _is_key_refused(config: GatewayConfig) -> bool:
 
 
 def check_sensors(config: GatewayConfig) -> list[Finding]:
-    fault = read_faults(config.data_directory).get("sensors")
-    return [Finding("sensors", Severity.WARNING, fault.error, fault.fix)] if fault else []
+    faults = filter(None, map(read_faults(config.data_directory).get, ("sensors", "check_ins")))
+    return [Finding("sensors", Severity.WARNING, fault.error, fault.fix) for fault in faults]
 
 
 def check_jobs(config: GatewayConfig) -> list[Finding]:

@@ -7,10 +7,11 @@ import subprocess
 from pathlib import Path
 
 import msgspec
+import numpy as np
 from cryptography.exceptions import InvalidSignature
 from msgspec.structs import asdict, replace
 
-from joulefed.config import TlsFiles, load_config
+from joulefed.config import TlsFiles, convert_fields, encode_config, load_config
 from joulefed.csv_files.energy import update_storage
 from joulefed.deployment.sensors.scouting_files import describe_withheld_results
 from joulefed.deployment.service_files import write_systemd_unit
@@ -18,6 +19,9 @@ from joulefed.errors import InputError, JoulefedError, translate_errors
 from joulefed.gateway.certificate import find_certificate_fault
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
+from joulefed.isolation.loading import load_trainer
+from joulefed.learning.blocks import BLOCK_DTYPE, VALUE_DTYPE, count_slice_blocks
+from joulefed.learning.trainer import Trainer
 from joulefed.membership_cache import CACHE_FILE_NAME, MembershipCache
 from joulefed.protocol.identity import Role
 from joulefed.protocol.sensor_energy import EnergyStorage
@@ -65,7 +69,9 @@ def install_bundle(bundle_directory: Path, root: Path, replace_sensors: bool, no
     if is_installed := directory.exists():
         _update_installation(bundle, sensors, directory / CONFIG_FILE_NAME, replace_sensors, notes)
         if (bundle_directory / CONFIG_FILE_NAME).read_bytes() != (directory / CONFIG_FILE_NAME).read_bytes():
-            notes.append(f"kept {directory / CONFIG_FILE_NAME}, which differs from the bundle's")
+            notes.append(
+                f"kept the settings in {directory / CONFIG_FILE_NAME}, which differ from the bundle's"
+            )
     elif directory.resolve().is_relative_to(bundle_directory):
         raise InputError(f"{directory} would be inside the bundle {bundle_directory}")
     else:
@@ -107,13 +113,15 @@ def _update_installation(
     replace_sensors: bool,
     notes: list[str],
 ) -> None:
-    """Take the bundle's credentials and member list. The farm's data and settings exist only here."""
+    """Take the bundle's credentials, model and member list. The farm's data and settings exist only here."""
     installed = load_config(config_path, GatewayConfig)
     if (installed.farm_id, installed.gateway_id) != (bundle.farm_id, bundle.gateway_id):
         raise InputError(
             f"{config_path.parent} holds gateway {installed.gateway_id!r} of farm {installed.farm_id!r}: "
             "stop its service and move that directory away first"
         )
+    keeps_credentials = _has_newer_credentials(installed.tls, bundle.tls)
+    joins_cluster = not keeps_credentials or _has_same_authority(installed.tls, bundle.tls)
     with FarmStore(installed.data_directory) as target:
         if replace_sensors:
             merged = _merge_settings(sensors, target, config_path.with_name(SETTINGS_FILE_NAME), notes)
@@ -121,7 +129,9 @@ def _update_installation(
             notes += describe_withheld_results(installed, target)
         elif sensors and sensors != target.list_sensors():
             notes.append("kept the enrolled sensors: --replace-sensors takes the bundle's, which differ")
-    if _has_newer_credentials(installed.tls, bundle.tls):
+        if joins_cluster and installed.model.list_differences(bundle.model):
+            _replace_model(installed, bundle, config_path, target, replace_sensors, notes)
+    if keeps_credentials:
         notes.append(f"kept {installed.tls.certificate}, which is newer than the bundle's")
     else:
         if not _has_same_authority(installed.tls, bundle.tls):
@@ -131,6 +141,41 @@ def _update_installation(
         MembershipCache(installed).replace_seeds(MembershipCache(bundle).membership)
     if _has_same_authority(installed.tls, bundle.tls):
         MembershipCache(installed).adopt_membership(MembershipCache(bundle).membership)
+
+
+def _replace_model(
+    installed: GatewayConfig,
+    bundle: GatewayConfig,
+    config_path: Path,
+    store: FarmStore,
+    has_new_slices: bool,
+    notes: list[str],
+) -> None:
+    """Write the bundle's `[model]`, last, so that a repeated installation completes an interrupted one."""
+    with translate_errors(InputError, f"{config_path} does not suit the bundle's model"):
+        config = convert_fields(asdict(installed) | {"model": bundle.model}, GatewayConfig)
+    if not has_new_slices and (sensors := store.list_sensors()):
+        trainer = load_trainer(bundle.model)
+        store.add_sensors(_choose_slice(sensor, trainer, installed, bundle) for sensor in sensors)
+    former_path = config_path.with_suffix(".former.toml")
+    write_output_file(former_path, config_path.read_bytes(), True)
+    write_output_file(config_path, encode_config(config, config_path), True)
+    notes.append(
+        f"took the bundle's [model], and kept the earlier settings as {former_path}. Repeat `joulefed sensor "
+        "import`: a sensor that checks in by itself sits out until its file or firmware has that model"
+    )
+
+
+def _choose_slice(
+    sensor: SensorRecord, trainer: Trainer, installed: GatewayConfig, bundle: GatewayConfig
+) -> SensorRecord:
+    """The gateway stores no other attributes, such as `variety`. The next import of sensors adds those."""
+    attributes = {"sensor_id": sensor.sensor_id, "plot_id": sensor.plot_id, "farm_id": bundle.farm_id}
+    slice_bytes = (
+        len(sensor.blocks) // BLOCK_DTYPE.itemsize * installed.model.block_size * VALUE_DTYPE.itemsize
+    )
+    blocks = trainer.choose_blocks(attributes, count_slice_blocks(bundle.model.layout, slice_bytes))
+    return replace(sensor, blocks=np.asarray(blocks).astype(BLOCK_DTYPE).tobytes())
 
 
 def _has_same_authority(installed: TlsFiles, bundle: TlsFiles) -> bool:

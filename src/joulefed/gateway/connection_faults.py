@@ -31,6 +31,8 @@ class FaultCause(StrEnum):
     UPLINKS_IGNORED = "uplinks_ignored"
     WRONG_KEY = "wrong_key"
     UNKNOWN_SENSOR = "unknown_sensor"
+    LAYOUT_MISMATCH = "layout_mismatch"
+    UNKNOWN_GAUGE = "unknown_gauge"
     JOBS_FAILING = "jobs_failing"
     HEAVY_CLIPPING = "heavy_clipping"
 

@@ -111,6 +111,7 @@ class Gateway:
         resources = SensorResources(self._service)
         self._protected_site = ProtectedSite(resources)
         self._health.fault_sources["sensors"] = self._protected_site.find_fault
+        self._health.fault_sources["check_ins"] = self._service.faults.find_fault
         self._health.fault_sources["trainer"] = jobs.find_fault
         self._health.fault_sources["updates"] = jobs.clipper.find_fault
         self._unprotected_site = UnprotectedSite(resources)

@@ -142,6 +142,7 @@ class CheckIn(Row, frozen=True):
     battery: Battery | None = None  # None leaves the recorded declaration in force.
     waited_s: NonNegative = 0.0  # Since the sensor's request.
     poll_after_s: NonNegative = 0.0  # Until its next request. 0 if it is waiting for this message's reply.
+    has_other_model: bool = False  # It states another layout or trainer, so `has_labels` is False too.
 
 
 class Decision(Row, frozen=True):

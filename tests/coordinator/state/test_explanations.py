@@ -212,3 +212,31 @@ def test_days_left_of_an_aged_cell_follow_its_count_and_not_its_gauge():
 def test_only_a_cell_with_surplus_outlasts_its_service_life(charge_j, life_days):
     battery = explain_cell(charge_j, 128, life_days).battery
     assert (battery.days_left > battery.service_days_left) == (battery.state is BatteryState.BUDGETED)
+
+
+async def test_fleet_that_always_wakes_late_is_not_reported_as_absent():
+    log = MemoryLog(quorum=2)
+    log.connect_gateway()
+    for sequence in range(3):
+        log.open_round()
+        log.now_s += 100
+        warning = build_cluster_status(log.view, log.now_s).warning
+        assert warning == ("No sensor has checked in." if sequence == 0 else None)
+        log.now_s += 20
+        log.send_request(build_check_ins("abcdefgh", sequence=sequence))
+        await log.end_round()
+
+
+@pytest.mark.parametrize("is_round_open", [True, False])
+async def test_sensor_with_another_model_is_explained_and_not_silent(is_round_open):
+    log = start_round()
+    for sequence in range(1, 4):
+        if not is_round_open:
+            await log.end_round()
+        (check_in,) = build_check_ins("d", sequence=sequence).check_ins
+        log.send_request(CheckIns(0, [replace(check_in, has_labels=False, has_other_model=True)]))
+        if is_round_open:
+            await log.end_round()
+        log.open_round()
+    sensor = explain_farm(log)["d"]
+    assert (sensor.reason, sensor.is_silent) == ("layout_mismatch", False)

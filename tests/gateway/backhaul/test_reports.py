@@ -3,6 +3,7 @@ import time
 import pytest
 
 from joulefed.client.gateway import RequestRejectedError
+from joulefed.deployment.gateway_checks import check_sensors
 from joulefed.errors import InputError, UnavailableError
 from joulefed.gateway.backhaul import round_tracker
 from joulefed.gateway.store.farm_store import FarmStore
@@ -56,11 +57,20 @@ async def test_outage_is_answered_without_the_backhaul_and_readings_stay_on_the_
     assert RECENT_READINGS[-8:] not in encode_message(farm.coordinator.requests)
 
 
-async def test_other_layout_sits_out_without_reaching_the_coordinator(farm):
-    await farm.start_gateway()
-    reply = await send_check_in(farm, layout=(32, 128))
+async def test_sensor_with_another_layout_sits_out_and_is_reported(farm, monkeypatch):
+    monkeypatch.setattr("joulefed.gateway.health.CHECK_INTERVAL_S", 0.05)
+    gateway = await farm.start_gateway()
+    reply = await send_check_in(farm, layout=(32, 128), recent_readings=RECENT_READINGS)
     assert reply.decision == Decision(Mode.SIT_OUT, DecisionReason.LAYOUT_MISMATCH)
-    assert farm.coordinator.list_check_ins() == []
+    await wait_until(farm.coordinator.list_check_ins)
+    assert [(item.has_other_model, item.has_labels) for item in farm.coordinator.list_check_ins()] == [
+        (True, False)
+    ]
+    assert not len(gateway.readings.read_range("a").times_s)
+    await wait_until(lambda: check_sensors(gateway._config))
+    assert "layout=[32, 128]" in check_sensors(gateway._config)[0].detail
+    await send_check_in(farm)
+    await wait_until(lambda: not check_sensors(gateway._config))
 
 
 async def test_running_gateway_reloads_observations_and_retired_sensors(farm):

@@ -89,6 +89,9 @@ def plan_check_ins(
         plan, planner_error = _build_plan(partition, view, reports, now_s)
         reasons = plan.decisions["reason"]
         np.copyto(reasons, exclusions, where=(exclusions >= 0) & (reasons == DecisionReason.NO_LABELS.value))
+        # Its other model also explains a sensor that wakes after the close.
+        is_late = reasons == DecisionReason.ROUND_NOT_OPEN.value
+        np.copyto(reasons, exclusions, where=is_late & (exclusions == DecisionReason.LAYOUT_MISMATCH.value))
         needs_poll &= reasons == DecisionReason.STALE_REPORT.value
         plan.decisions["wake_at_s"][needs_poll] = choose_stale_poll_times(
             ledger, sensors[needs_poll], now_s, view.control.restored_at_s
@@ -134,6 +137,8 @@ def _find_exclusions(
 ) -> Indexes:
     """Return the DecisionReason for which each report in `rows` may get no job, or -1."""
     reasons = np.where(is_stale, DecisionReason.STALE_REPORT.value, -1)
+    if sensors := [sensor for item in requests for sensor in item.other_model_sensors]:
+        reasons[np.isin(rows["sensor"], sensors)] = DecisionReason.LAYOUT_MISMATCH.value
     if relays := [item.gateway for item in requests if item.entry.farm_id in control.quarantined_farm_ids]:
         reasons[np.isin(rows["gateway"], relays)] = DecisionReason.QUARANTINED.value
     return reasons

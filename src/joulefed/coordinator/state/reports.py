@@ -113,6 +113,7 @@ class ResolvedCheckIns(msgspec.Struct, frozen=True, gc=False):
     releases: bytes
     undelivered_jobs: bytes
     lost_jobs: bytes
+    other_model_sensors: list[int]  # Those with `CheckIn.has_other_model`.
 
 
 def get_report_order(boot_count: OrderT, sequence: OrderT) -> OrderT:
@@ -169,6 +170,7 @@ def resolve_check_ins(registry: Registry, sender: Identity, request: CheckIns) -
         pack_claims(request.releases),
         pack_claims(request.undelivered_jobs),
         pack_claims(request.lost_jobs),
+        [sensors.get(item.sensor_id, UNKNOWN_SENSOR) for item in check_ins if item.has_other_model],
     )
 
 

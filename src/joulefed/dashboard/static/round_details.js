@@ -12,7 +12,7 @@ const LIMIT_MEANINGS = {
   airtime: "waited for the radio channel, or had slow links",
   losses: "lost their jobs",
   labels: "had no observations or readings to train on",
-  excluded: "were in quarantine, behind a revoked gateway, or sent stale reports",
+  excluded: "were in quarantine, behind a revoked gateway, sent stale reports, or have another model",
   capacity: "found no free slot at the gateway",
   cores: "waited for the gateway's cores",
   training: "were too slow at training locally",

@@ -1,6 +1,7 @@
 """The answer to each request of an authenticated sensor."""
 
 import zlib
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -12,10 +13,12 @@ from joulefed.gateway.backhaul.delivery import UpdateDelivery
 from joulefed.gateway.backhaul.reports import ReportSender
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.connection_faults import ConnectionFault, FaultCause
 from joulefed.gateway.jobs.airtime import AirtimeSchedule, UploadTimeouts
 from joulefed.gateway.jobs.job_labels import JobLabels
 from joulefed.gateway.jobs.job_pool import JobPool, OffloadedJob
 from joulefed.gateway.jobs.job_readings import UNKNOWN_MISSING_BYTES, JobReadings, SensorHealth
+from joulefed.gateway.jobs.sensor_faults import SensorFaults
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.gateway.store.model_cache import ModelCache
 from joulefed.gateway.store.readings import ReadingsStore
@@ -47,7 +50,7 @@ from joulefed.protocol.sensor_messages import (
     compute_trainer_id,
 )
 
-LAYOUT_MISMATCH_POLL_INTERVAL_S = 900.0
+LAYOUT_MISMATCH_POLL_INTERVAL_S = 900.0  # While the gateway knows no next round.
 
 JobRequest = AirtimeRequest | SliceRequest | ReadingsUpload | UpdateUpload
 
@@ -78,6 +81,7 @@ class SensorService:
     def __post_init__(self) -> None:
         self.wall_clock = self.readings.wall_clock
         self.upload_timeouts = UploadTimeouts(self.clock.time_scale, self._report_missing_upload)
+        self.faults = SensorFaults()
         self._health = SensorHealth(self.trainer, self.readings)
         self._job_readings = JobReadings(
             self.readings, self.config.max_readings_bytes, self.trainer, lambda: self.labels.farm.retirements
@@ -105,17 +109,37 @@ class SensorService:
         layout = self.config.model.layout
         has_other_trainer = request.trainer_id not in (None, compute_trainer_id(self.config.model.trainer))
         if has_other_trainer or request.layout != (layout.block_count, layout.block_size):
-            reply = self._build_reply(sensor, Decision(Mode.SIT_OUT, DecisionReason.LAYOUT_MISMATCH))
-            return replace(reply, deadline_after_s=0.0, next_round_after_s=LAYOUT_MISMATCH_POLL_INTERVAL_S)
+            return self._answer_other_model(sensor, request)
         try:  # Before the readings are stored, so that a refused request changes nothing.
             energy_j = sensor.energy.compute_charge(request.energy_level, request.energy_unit)
         except ValueError as error:
+            fix = "repeat `joulefed sensor import` with that column, or correct the sensor's gauge"
+            fault = ConnectionFault(FaultCause.UNKNOWN_GAUGE, f"sensor {sensor.sensor_id!r}: {error}", fix)
+            self.faults.record_fault(sensor.sensor_id, fault)
             raise InputError(str(error)) from error
+        self.faults.clear_fault(sensor.sensor_id)
         is_stored = self._job_readings.store_check_in(sensor, request)
         if request.stored and not is_stored:
             request = replace(request, missing_bytes=UNKNOWN_MISSING_BYTES)
         decision = self.reports.answer_check_in(self._build_check_in(sensor, request, energy_j))
         return replace(self._build_reply(sensor, decision), is_stored=is_stored)
+
+    def _answer_other_model(self, sensor: SensorRecord, request: CheckInRequest) -> CheckInReply:
+        """Tell the cluster why the sensor sits out. Its readings may have other channels."""
+        model = self.config.model
+        error = (
+            f"sensor {sensor.sensor_id!r} has layout={list(request.layout)} or another trainer, expected "
+            f"[{model.layout.block_count}, {model.block_size}] and model.trainer={model.trainer!r}"
+        )
+        fix = "repeat `joulefed sensor import` and restart `sensor run`, or update the firmware"
+        self.faults.record_fault(sensor.sensor_id, ConnectionFault(FaultCause.LAYOUT_MISMATCH, error, fix))
+        with suppress(ValueError, UnavailableError):
+            energy_j = sensor.energy.compute_charge(request.energy_level, request.energy_unit)
+            check_in = self._build_check_in(sensor, request, energy_j)
+            self.reports.answer_check_in(replace(check_in, has_labels=False, has_other_model=True))
+        reply = self._build_reply(sensor, Decision(Mode.SIT_OUT, DecisionReason.LAYOUT_MISMATCH))
+        next_round_after_s = reply.next_round_after_s or LAYOUT_MISMATCH_POLL_INTERVAL_S
+        return replace(reply, deadline_after_s=0.0, next_round_after_s=next_round_after_s)
 
     def _build_reply(self, sensor: SensorRecord, decision: Decision) -> CheckInReply:
         last_job = self.delivery.get_job_status(sensor.sensor_id)
