@@ -20,7 +20,9 @@ from joulefed.protocol.messages import Batch, Reply, Request, WatchRound
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.tls import create_client_context
 
-MAX_STREAM_BATCH_BYTES = 2**15
+# Twice a dense batch of the default model, which then needs no handshake. A larger one would delay the
+# reports and probes behind it.
+MAX_STREAM_BATCH_BYTES = 2**17
 POST_TIMEOUT_S = 120.0
 
 

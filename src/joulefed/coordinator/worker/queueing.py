@@ -21,6 +21,7 @@ MAX_ITEMS_FOR_CHECK_INS = 175_000  # The remainder is for updates, which complet
 MAX_QUEUED_ITEMS = 200_000
 MAX_WAIT_FOR_CHECK_INS_S = 4.0  # On a slow machine, the item limits alone allow waits past the timeouts.
 MAX_QUEUED_BYTES = 128 * 2**20
+MAX_QUEUED_UNPACKED_BYTES = 512 * 2**20  # 2,000 dense batches of the default model, or seconds of work.
 MAX_SEGMENT_ITEMS = 20_000
 MAX_SEGMENT_BYTES = 16 * 2**20
 OVERLOAD_RETRY_FACTORS = (0.5, 2.0)  # Of the queue's wait, or of one second if that is longer.
@@ -65,13 +66,15 @@ class QueuedRequest(msgspec.Struct):
     digest: bytes | None  # Of a staged batch.
     item_count: int = 1
     update_count: int = 0
-    size_bytes: int = 0
+    size_bytes: int = 0  # In memory.
+    unpacked_bytes: int = 0  # A measure of the work to commit it.
 
 
 class RequestQueue:
     def __init__(self) -> None:
         self._requests: deque[QueuedRequest] = deque()
         self._size_bytes = 0
+        self._unpacked_bytes = 0
         self._gateway_item_counts: dict[str, int] = {}  # By certificate serial; no count is zero.
         self.item_count = 0
         self.update_count = 0
@@ -79,7 +82,7 @@ class RequestQueue:
 
     @property
     def fills_segment(self) -> bool:
-        return self.item_count >= MAX_SEGMENT_ITEMS or self._size_bytes >= MAX_SEGMENT_BYTES / 2
+        return self.item_count >= MAX_SEGMENT_ITEMS or self._unpacked_bytes >= MAX_SEGMENT_BYTES / 2
 
     def add_request(
         self,
@@ -92,16 +95,20 @@ class RequestQueue:
         if (
             self.item_count >= self._choose_item_limit(sender, request)
             or self._size_bytes >= MAX_QUEUED_BYTES
+            or self._unpacked_bytes >= MAX_QUEUED_UNPACKED_BYTES
         ):
             send_reply(build_overload_reply(self._measure_wait()))
             return
         queued = QueuedRequest(sender, request, send_reply, time.monotonic(), digest)
         if isinstance(request, EncodedReport):
             queued.item_count += request.item_count
-            queued.size_bytes = len(request.data)
+            queued.size_bytes = queued.unpacked_bytes = len(request.data)
         elif isinstance(request, Batch):
             queued.item_count = queued.update_count = len(request.members)
-            queued.size_bytes = measure_unpacked_size(request)
+            queued.size_bytes = sum(
+                map(len, (request.blocks, request.weights, request.sums, request.buffers))
+            )
+            queued.unpacked_bytes = measure_unpacked_size(request)
         self._requests.append(queued)
         self._adjust_totals(queued, 1)
 
@@ -110,9 +117,9 @@ class RequestQueue:
         if prefers_batches:
             self._requests = deque(sorted(self._requests, key=lambda queued: not queued.update_count))
         final_item_count = self.item_count - MAX_SEGMENT_ITEMS
-        final_size_bytes = self._size_bytes - MAX_SEGMENT_BYTES
+        final_bytes = self._unpacked_bytes - MAX_SEGMENT_BYTES
         taken = []
-        while self._requests and self.item_count > final_item_count and self._size_bytes > final_size_bytes:
+        while self._requests and self.item_count > final_item_count and self._unpacked_bytes > final_bytes:
             taken.append(self._requests.popleft())
             self._adjust_totals(taken[-1], -1)
         return taken
@@ -145,6 +152,7 @@ class RequestQueue:
         self.item_count += sign * queued.item_count
         self.update_count += sign * queued.update_count
         self._size_bytes += sign * queued.size_bytes
+        self._unpacked_bytes += sign * queued.unpacked_bytes
         serial = queued.sender.serial
         if item_count := self._gateway_item_counts.pop(serial, 0) + sign * queued.item_count:
             self._gateway_item_counts[serial] = item_count
