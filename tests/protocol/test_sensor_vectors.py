@@ -61,6 +61,11 @@ def test_damaged_payload_is_decoded_or_refused_as_malformed(rule, offset, patch)
         assert str(error)
 
 
+def test_withdrawal_matches_the_cddl():
+    RULES["withdrawal-request"].validate_str(encode_payload(sensor_messages.WithdrawalRequest(bytes(20))))
+    RULES["withdrawal-reply"].validate_str(encode_payload(sensor_messages.WithdrawalReply(True)))
+
+
 def test_indefinite_lengths_and_integers_for_floats_are_accepted():
     payload = diag2cbor('[_ 1, 2, [_ 4, 4], 12, 0, 30, 0, {_ "gateway": 1000000}]')
     assert decode_payload(payload, sensor_messages.CheckInRequest).goodput_bps == {"gateway": 1e6}

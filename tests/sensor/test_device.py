@@ -1,4 +1,5 @@
 import asyncio
+import os
 
 import numpy as np
 import pytest
@@ -249,6 +250,38 @@ async def test_file_is_sent_unless_the_gateway_names_another_farm(
     await wait_until(lambda: check_ins)
     recent = check_ins[0].recent_readings
     assert (len(decode_readings(recent, 2).times_s) if recent else 0) == expected_count
+
+
+async def test_gateway_deletes_a_value_from_the_line_of_a_paused_writer(farm, monkeypatch):
+    async def skip_sleep(*_):
+        pass
+
+    async def run_round():
+        await sensor._run_round()
+        gateway.readings.flush_queue()
+        return gateway.readings.read_range("a").times_s.tolist()
+
+    gateway = await farm.start_gateway()
+    path = farm.directory / "readings.csv"
+    path.write_text("temperature_c,humidity_percent,time\n19,80,1750000000\n20,81,175000060")
+    os.utime(path, (0, 0))
+    config = FileSensorConfig(
+        **asdict(farm.create_sensor_config("a")), readings_file=path, state_file=path.with_suffix(".state")
+    )
+    hardware = FileHardware(config, TRAINER)
+    monkeypatch.setattr(hardware, "sleep_until_round", skip_sleep)
+    sensor = Sensor(config, hardware, farm.transport, TRAINER)
+    sensor._boot_device()
+    assert await run_round() == [175000060, 1750000000]
+
+    path.write_text(path.read_text() + "0\n")
+    with monkeypatch.context() as patch:  # As in release 0.4.0.
+        patch.delitem(resources._REQUEST_TYPES, ("v1", "withdrawal"))
+        assert await run_round() == [175000060, 1750000000, 1750000600]
+    assert await run_round() == [1750000000, 1750000600]
+    assert hardware.get_withdrawals()
+    assert await run_round() == [1750000000, 1750000600]
+    assert not hardware.get_withdrawals()
 
 
 async def test_sensor_asks_for_the_farm_again_after_the_upgrade_of_its_gateway(farm, monkeypatch):

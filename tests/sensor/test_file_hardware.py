@@ -161,12 +161,46 @@ def test_only_row_after_the_rotation_of_a_growing_file_is_not_read(tmp_path):
     assert write_and_read_rows(hardware, tmp_path, "time,level\n1750001200,-9", age_s=0) == {}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-paused-writer-leaves-incomplete-line.md"
+def restart_hardware(directory):
+    config = load_config(directory / "sensor.toml", FileSensorConfig)
+    hardware = FileHardware(config, SimpleNamespace(channel_names=("level",)))
+    hardware.save_state(hardware.load_state())
+    return hardware
+
+
+def list_withdrawn_rows(hardware):
+    rows = [decode_readings(encoded, 1) for encoded in hardware.get_withdrawals().values()]
+    return [(times_s.item(), values.item()) for times_s, values in rows]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(
+    ("text", "addition", "expected"),
+    [
+        ("time,level\n1750000000,5\n1750000600,-9", "999\n", [(1750000600, -9)]),
+        ("time,level\n1750000000,5\n1750000600,-9", "9", [(1750000600, -9)]),
+        ("level,time\r\n5,1750000000\r\n6,175000060", "0\r\n", [(175000060, 6)]),
+        ("time,level,sensor_id\n1750000000,5,a\n1750000600,6,a", "b\n", [(1750000600, 6)]),
+        ("time,level\n1750000000,5\n1750000600,6", ".0\n", []),
+        ("time,level\n1750000000,5\n1750000600,6", "\n1750001200,7", []),
+    ],
+    ids=["missing_value_code", "still_incomplete", "time", "sensor_id", "same_value", "complete"],
 )
-def test_incomplete_line_of_a_paused_writer_that_has_closed_the_file_is_not_read(tmp_path):
-    rows = write_and_read_rows(create_hardware(tmp_path), tmp_path, "time,level\n1750000000,5\n1750000600,-9")
-    assert rows == {1750000000: 5}
+def test_value_from_the_line_of_a_paused_writer_is_withdrawn(
+    tmp_path, text, addition, expected, is_restarted
+):
+    create_hardware(tmp_path)
+    hardware = restart_hardware(tmp_path)
+    assert len(write_and_read_rows(hardware, tmp_path, text)) == 2
+    write_readings(tmp_path / "readings.csv", text + addition)
+    hardware = restart_hardware(tmp_path) if is_restarted else hardware
+    read_rows(hardware)
+    assert list_withdrawn_rows(hardware) == expected
+    hardware = restart_hardware(tmp_path)
+    assert list_withdrawn_rows(hardware) == expected
+    for gateway_id in hardware.get_withdrawals():
+        hardware.confirm_withdrawal(gateway_id)
+    assert list_withdrawn_rows(restart_hardware(tmp_path)) == []
 
 
 def test_logger_that_writes_blocks_yields_exactly_its_complete_lines(tmp_path):

@@ -25,6 +25,8 @@ from joulefed.protocol.sensor_messages import (
     JobStatus,
     SensorRequest,
     StatusRequest,
+    WithdrawalReply,
+    WithdrawalRequest,
 )
 from joulefed.protocol.settings import MAX_PARAMETER_COUNT
 
@@ -105,6 +107,8 @@ class Session:
     def _handle_request(self, endpoint: Endpoint, request: SensorRequest) -> Row:
         if isinstance(request, FarmRequest):
             return FarmReply("farm")
+        if isinstance(request, WithdrawalRequest):
+            return WithdrawalReply(False)
         if isinstance(request, StatusRequest):
             return JobStatus(request.round_id, JobState.SAVED)
         if isinstance(request, CheckInRequest):

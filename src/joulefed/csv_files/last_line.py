@@ -2,14 +2,36 @@
 
 import stat
 import time
+import zlib
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
+
 from joulefed.csv_files.spreadsheet import read_content
+from joulefed.protocol.fields import Count
 
 LINE_BREAKS = (b"\n", b"\r")
 IMPORT_MIN_AGE_S = 2.0
 MAX_WAIT_COUNT = 3
+
+
+class UnterminatedContent(msgspec.Struct, frozen=True):
+    """Identifies content whose last line was read although it had no newline."""
+
+    byte_count: Count
+    checksum: int
+
+    def find_truncated_prefix(self, content: bytes) -> bytes | None:
+        """Return that content if `content` continues its last line, which shows that it was incomplete."""
+        if content[self.byte_count : self.byte_count + 1] in (b"", *LINE_BREAKS):
+            return None
+        prefix = content[: self.byte_count]
+        return prefix if zlib.crc32(prefix) == self.checksum else None
+
+
+def describe_unterminated_content(content: bytes) -> UnterminatedContent | None:
+    return None if content.endswith(LINE_BREAKS) else UnterminatedContent(len(content), zlib.crc32(content))
 
 
 def remove_unterminated_line(content: bytes) -> bytes:

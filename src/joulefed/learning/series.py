@@ -62,6 +62,21 @@ def merge_readings(*parts: Readings) -> Readings:
     return Readings(times_s, np.concatenate([part.values for part in parts])[::-1][rows])
 
 
+def match_values(readings: Readings, other: Readings) -> NDArray[np.bool_]:
+    """Return which values of `readings` are also in `other`, at the same time. NaN matches nothing."""
+    _, rows, other_rows = np.intersect1d(readings.times_s, other.times_s, return_indices=True)
+    is_matched = np.zeros(readings.values.shape, bool)
+    is_matched[rows] = readings.values[rows] == other.values[other_rows]
+    return is_matched
+
+
+def subtract_readings(readings: Readings, other: Readings) -> Readings:
+    """Return the rows of `readings` with a value that `other` lacks, and NaN for their other values."""
+    values = np.where(match_values(readings, other), np.float32(np.nan), readings.values)
+    has_value = ~np.isnan(values).all(axis=1)
+    return Readings(readings.times_s[has_value], values[has_value])
+
+
 def describe_readings(readings: Readings) -> StoredReadings | None:
     """Return the span and checksum of `readings`, or None if there are none."""
     if len(readings.times_s) == 0:

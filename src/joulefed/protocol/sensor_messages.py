@@ -138,6 +138,16 @@ class FarmReply(Row, frozen=True):
     farm_id: str
 
 
+class WithdrawalRequest(Row, frozen=True):
+    """Values that the sensor has sent in error. NaN marks the other channels of their rows."""
+
+    readings: Annotated[bytes, Meta(max_length=MAX_RECENT_READINGS_BYTES)]
+
+
+class WithdrawalReply(Row, frozen=True):
+    is_pending: bool  # The gateway still has such a value, and is about to delete it.
+
+
 class KeyGenerationHint(Row, frozen=True):
     """The unauthenticated payload of the 4.00 response to a request that the gateway cannot decrypt."""
 
@@ -152,6 +162,7 @@ SensorRequest = (
     | UpdateUpload
     | StatusRequest
     | FarmRequest
+    | WithdrawalRequest
 )
 RESOURCE_NAMES: dict[type[SensorRequest], str] = {
     CheckInRequest: "check-in",
@@ -161,6 +172,7 @@ RESOURCE_NAMES: dict[type[SensorRequest], str] = {
     UpdateUpload: "update",
     StatusRequest: "status",
     FarmRequest: "farm",
+    WithdrawalRequest: "withdrawal",
 }
 
 

@@ -31,6 +31,8 @@ from joulefed.protocol.sensor_messages import (
     StatusRequest,
     Transfer,
     UpdateUpload,
+    WithdrawalReply,
+    WithdrawalRequest,
     compute_trainer_id,
 )
 from joulefed.runtime.timeouts import limit_wait
@@ -41,6 +43,7 @@ from joulefed.sensor.hardware import (
     PowerLossError,
     SensorHardware,
     SharedSourceHardware,
+    WithdrawingHardware,
 )
 from joulefed.sensor.requests import send_request
 from joulefed.sensor.retries import RetryDelays, RoundSchedule, estimate_charge
@@ -71,6 +74,7 @@ class Sensor:
         self._incremental_hardware: IncrementalHardware | None = None
         if config.incremental_uploads is not False and isinstance(hardware, IncrementalHardware):
             self._incremental_hardware = hardware
+        self._withdrawing_hardware = hardware if isinstance(hardware, WithdrawingHardware) else None
         self._shared_source = hardware if isinstance(hardware, SharedSourceHardware) else None
 
     async def run(self) -> None:
@@ -112,8 +116,21 @@ class Sensor:
             reply = await self._check_in()
         if reply.decision.mode is not Mode.SIT_OUT and reply.round_id != self._state.started_round_id:
             await self._run_job(reply)
+        if self._withdrawing_hardware:
+            await self._send_withdrawals(self._withdrawing_hardware)
         opening_after_s = self._schedule.opening_s - self._clock.get_time()
         await self._hardware.sleep_until_round(self._schedule.next_round_id, opening_after_s)
+
+    async def _send_withdrawals(self, hardware: WithdrawingHardware) -> None:
+        """Each is repeated once a round until it is confirmed. Gateways before 0.5.0 answer 4.04."""
+        for gateway_id, readings in hardware.get_withdrawals().items():
+            channel = self._get_channel(gateway_id)
+            await self._hardware.send_message()
+            with suppress(UnavailableError, InputError, TimeoutError):
+                async with limit_wait(FAILOVER_TIMEOUT_S):
+                    reply = await send_request(channel, WithdrawalRequest(readings), WithdrawalReply)
+                if not reply.is_pending:
+                    hardware.confirm_withdrawal(gateway_id)
 
     async def _fetch_job_status(self) -> None:
         """Ask for the outcome of a job at another gateway than the one that takes the check-ins."""

@@ -2,6 +2,7 @@
 
 import random
 import time
+from contextlib import suppress
 from typing import Annotated
 
 import msgspec
@@ -10,7 +11,13 @@ import structlog
 
 from joulefed.clock import Clock
 from joulefed.csv_files.ids import normalize_id
-from joulefed.csv_files.last_line import LINE_BREAKS, is_being_written, remove_unterminated_line
+from joulefed.csv_files.last_line import (
+    LINE_BREAKS,
+    UnterminatedContent,
+    describe_unterminated_content,
+    is_being_written,
+    remove_unterminated_line,
+)
 from joulefed.csv_files.readings import load_sensor_readings
 from joulefed.csv_files.spreadsheet import read_content
 from joulefed.csv_files.time_zones import parse_zone_option
@@ -23,6 +30,8 @@ from joulefed.learning.series import (
     count_fitting_rows,
     decode_readings,
     encode_readings,
+    merge_readings,
+    subtract_readings,
 )
 from joulefed.protocol.messages import Decision, SensorProfile
 from joulefed.protocol.sensor_messages import MAX_RECENT_READINGS_BYTES, CheckInReply, JobState
@@ -42,6 +51,8 @@ class _StateFile(msgspec.Struct, omit_defaults=True):
     format_version: int
     state: PersistentState
     corrected_times_s: tuple[Annotated[int, msgspec.Meta(ge=0, le=MAX_TIME_S)], ...] = ()
+    unterminated: UnterminatedContent | None = None
+    withdrawals: dict[str, bytes] = {}
 
 
 class FileHardware:
@@ -55,7 +66,9 @@ class FileHardware:
         self._file_version: tuple[int, int] | None = None
         self._recent_row_count = count_fitting_rows(MAX_RECENT_READINGS_BYTES, len(trainer.channel_names))
         self._corrected_times_s: Times = np.zeros(0, np.int64)
-        self._saved_times_s: Times | None = None  # `_corrected_times_s` at the last `save_state`.
+        self._unterminated: UnterminatedContent | None = None  # Of `_readings`.
+        self._withdrawals: dict[str, bytes] = {}  # Encoded readings, by gateway id.
+        self._saved_content: bytes | None = None  # Of `state_file`, at the last `save_state`.
         self._content = b""  # Of the last valid file.
         self._is_newline_required = False
         self._is_newline_omitted = False
@@ -80,18 +93,26 @@ class FileHardware:
         if stored.format_version != FORMAT_VERSION:
             raise InputError(f"{path} has format version {stored.format_version}, expected {FORMAT_VERSION}")
         self._add_corrected_times(np.array(stored.corrected_times_s, np.int64))
+        gateway_ids = {gateway.gateway_id for gateway in self._config.gateways}
+        self._withdrawals |= {key: stored.withdrawals[key] for key in stored.withdrawals.keys() & gateway_ids}
+        self._withdraw_truncated_values(stored.unterminated, self._content, self._readings)
         boot_count = max(stored.state.boot_count, int(time.time()) - BOOT_COUNT_EPOCH_UNIX_S)
         return msgspec.structs.replace(stored.state, boot_count=boot_count)
 
     def save_state(self, state: PersistentState) -> None:
         path = self._config.state_file
-        content = msgspec.json.encode(
-            _StateFile(FORMAT_VERSION, state, tuple(self._corrected_times_s.tolist()))
-        )
+        content = self._encode_state(state)
         with translate_errors(OSError, f"cannot write state_file={path}", JoulefedError):
             path.parent.mkdir(parents=True, exist_ok=True)
             replace_file(path, content, path.with_name(f"{path.name}.tmp"))
-        self._state, self._saved_times_s = state, self._corrected_times_s
+        self._state = state
+        self._saved_content = content
+
+    def _encode_state(self, state: PersistentState) -> bytes:
+        times_s = tuple(self._corrected_times_s.tolist())
+        return msgspec.json.encode(
+            _StateFile(FORMAT_VERSION, state, times_s, self._unterminated, self._withdrawals)
+        )
 
     async def sleep(self, duration_s: float) -> None:
         await self._clock.sleep(duration_s)
@@ -130,6 +151,13 @@ class FileHardware:
 
     def set_farm_id(self, farm_id: str | None) -> None:
         self._farm_id, self._has_farm_reply = farm_id, True
+
+    def get_withdrawals(self) -> dict[str, bytes]:
+        return self._withdrawals.copy()
+
+    def confirm_withdrawal(self, gateway_id: str) -> None:
+        del self._withdrawals[gateway_id]
+        self._save_changes()
 
     def count_upload_bytes(self, gateway_id: str, payload_bytes: int) -> int:
         return payload_bytes
@@ -185,9 +213,27 @@ class FileHardware:
             logger.info("last_line_awaits_newline", readings_file=str(path))
         elif not is_terminated:  # The line may be completed while the sensor is stopped.
             self._add_corrected_times(readings.times_s[-1:])
+        self._withdraw_truncated_values(self._unterminated, content, readings)
+        self._unterminated = describe_unterminated_content(lines)
         self._content, self._is_newline_required = content, is_newline_required
         self._is_writer_awaited, self._is_newline_omitted = is_awaited, is_newline_omitted
         return readings
+
+    def _withdraw_truncated_values(
+        self, earlier: UnterminatedContent | None, content: bytes, readings: Readings
+    ) -> None:
+        """If `content` continues a last line that was read, withdraw the values that its `readings` lack."""
+        prefix = earlier.find_truncated_prefix(content) if earlier else None
+        if prefix is None:
+            return
+        farm_ids = self._file_farm_ids
+        with suppress(InputError):  # The configuration has changed since, or the state file is damaged.
+            wrong = subtract_readings(self._parse_readings(prefix), readings)
+            for gateway in self._config.gateways if len(wrong.times_s) else ():
+                pending = self._withdrawals.get(gateway.gateway_id) or encode_readings(wrong)
+                merged = merge_readings(decode_readings(pending, wrong.values.shape[1]), wrong)
+                self._withdrawals[gateway.gateway_id] = encode_readings(merged, MAX_RECENT_READINGS_BYTES)
+        self._file_farm_ids = farm_ids
 
     def _parse_readings(self, content: bytes) -> Readings:
         config = self._config
@@ -249,7 +295,7 @@ class FileHardware:
                 self._readings, self._file_version = readings, file_version
         except (OSError, InputError) as error:
             logger.warning("readings_not_reloaded", error=str(error))
-        self._save_corrected_times()
+        self._save_changes()
         return self._readings if self._is_own_farm() else self._readings.select_range(0, 0)
 
     def _is_own_farm(self) -> bool:
@@ -264,9 +310,9 @@ class FileHardware:
             )
         return not other_ids
 
-    def _save_corrected_times(self) -> None:
-        """Persist the time of a possibly incomplete row before the row is sent."""
-        if self._saved_times_s is None or np.array_equal(self._saved_times_s, self._corrected_times_s):
+    def _save_changes(self) -> None:
+        """Persist what corrects a possibly incomplete row, before the row is sent."""
+        if self._saved_content in (None, self._encode_state(self._state)):
             return
         try:
             self.save_state(self._state)

@@ -104,3 +104,14 @@ class SharedSourceHardware(Protocol):
 
     def set_farm_id(self, farm_id: str | None) -> None:
         """Called with the gateway's answer, which is None for a release before 0.4.0."""
+
+
+@runtime_checkable
+class WithdrawingHardware(Protocol):
+    """The optional part of a SensorHardware that can find out later that a value was wrong."""
+
+    def get_withdrawals(self) -> dict[str, bytes]:
+        """Return, by gateway id, the encoded readings that it may still have to delete."""
+
+    def confirm_withdrawal(self, gateway_id: str) -> None:
+        """Called when the gateway has none of the values of its withdrawal."""

@@ -96,6 +96,28 @@ def test_import_waits_for_the_writer_of_an_unterminated_line(
     assert ("skipped the last line" in capsys.readouterr().err) == is_skipped
 
 
+@pytest.mark.parametrize(
+    ("text", "addition", "expected_rows"),
+    [
+        ("sensor_id,time,humidity_percent,temperature_c\nstation,1750000600,50,-9", "999\n", [[-9999, 50]]),
+        ("sensor_id,temperature_c,humidity_percent,time\nstation,10,50,175000060", "0\n", [[10, 50]]),
+        (f"{HEADER}station,1750000600,10,5", "\nstation,1750001200,11,6", [[10, 5], [11, 6]]),
+        (
+            "time,temperature_c,humidity_percent,sensor_id\n1750000000,9,40,station\n1750000600,10,50,station",
+            "-2\n",
+            [[9, 40]],
+        ),
+    ],
+    ids=["missing_value_code", "time", "complete", "sensor_id"],
+)
+def test_next_import_deletes_what_came_from_the_line_of_a_paused_writer(
+    import_text, text, addition, expected_rows
+):
+    import_text(text)
+    import_text(text + addition)
+    np.testing.assert_equal(read_stored().values, expected_rows)
+
+
 def test_error_names_the_skipped_line_if_it_has_the_only_row(import_text):
     with Path("export.csv").open("a"), pytest.raises(InputError, match=r"no rows.*skipped the last line"):
         import_text(HEADER + "station,1750000000,10,50")

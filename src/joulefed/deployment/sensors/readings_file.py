@@ -2,23 +2,33 @@
 
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import tzinfo
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from joulefed.csv_files.ids import normalize_id, resolve_spellings
-from joulefed.csv_files.last_line import read_complete_lines
+from joulefed.csv_files.last_line import (
+    UnterminatedContent,
+    describe_unterminated_content,
+    read_complete_lines,
+)
 from joulefed.csv_files.readings import NoKnownSensorError, load_readings
-from joulefed.errors import InputError
+from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.isolation.loading import load_trainer
 from joulefed.learning.blocks import Values
 from joulefed.learning.plausibility import Mask, find_implausible_values
-from joulefed.learning.series import MAX_TIME_S, Readings
+from joulefed.learning.series import MAX_TIME_S, Readings, subtract_readings
+from joulefed.runtime.fsync import replace_file
+from joulefed.runtime.state_files import read_state_file
+
+UNTERMINATED_FILE_NAME = "unterminated-imports.json"
+MAX_UNTERMINATED_COUNT = 256
 
 
 @dataclass
@@ -48,8 +58,11 @@ class ReadingsFile:
 
     def import_rows(self) -> dict[str, Readings]:
         """Store and return the readings. A missing or implausible value never replaces a usable one."""
-        by_sensor, changed_count = self._remove_later_rows(self._load_complete_rows()), 0
+        all_rows = self._load_complete_rows()
+        by_sensor = self._remove_later_rows(all_rows)
+        changed_count = 0
         with self._store:
+            self._delete_truncated_values(all_rows)
             for sensor_id, readings in by_sensor.items():
                 stored = self._read_stored_values(sensor_id, readings)
                 is_stored = self._find_usable_values(stored)
@@ -76,6 +89,33 @@ class ReadingsFile:
         with self._store:
             deleted_count = self._store.delete_readings(by_sensor)
         return deleted_count, _count_rows(by_sensor)
+
+    def _delete_truncated_values(self, by_sensor: dict[str, Readings]) -> None:
+        """Delete what an import took from a last line that this file continues, and record its own."""
+        content = self._content or b""
+        path = self.gateway.data_directory / UNTERMINATED_FILE_NAME
+        recorded = read_state_file(path, list[UnterminatedContent]) or []
+        remaining = []
+        for earlier in recorded:
+            prefix = earlier.find_truncated_prefix(content)
+            if prefix is None:
+                remaining.append(earlier)
+                continue
+            earlier_file = replace(self, notes=[])
+            earlier_file._content = prefix
+            with suppress(InputError):  # That import had other options.
+                wrong = {
+                    key: subtract_readings(rows, by_sensor.get(key) or rows.select_range(0, 0))
+                    for key, rows in earlier_file._load_rows(allow_skipped_times=True).items()
+                }
+                if self._store.delete_readings(wrong):
+                    self.notes.append(f"{self.path}: deleted what an import took from an incomplete line")
+        unterminated = describe_unterminated_content(content)
+        if unterminated and unterminated not in remaining:
+            remaining.append(unterminated)
+        if remaining != recorded:
+            with translate_errors(OSError, path):
+                replace_file(path, msgspec.json.encode(remaining[-MAX_UNTERMINATED_COUNT:]))
 
     def _load_complete_rows(self) -> dict[str, Readings]:
         """A skipped last line can be the cause of an error, after which no note is printed."""

@@ -20,6 +20,7 @@ from joulefed.learning.series import (
     decode_readings,
     describe_readings,
     encode_readings,
+    match_values,
     merge_readings,
 )
 from joulefed.learning.trainer import Trainer
@@ -52,6 +53,16 @@ class JobReadings:
             self._store_encoded(sensor, request.recent_readings)
         self.oldest_times_s[sensor_id] = request.oldest_reading_unix_s
         return request.stored is not None and self._find_rows(sensor_id, request.stored) is not None
+
+    def withdraw_values(self, sensor: SensorRecord, encoded: bytes) -> bool:
+        """Queue the deletion of each stored value that `encoded` has. Return True if there is any."""
+        rows = decode_readings(encoded, len(self.store.channel_names))
+        rows = merge_readings(find_current_placement(sensor, self.get_retirements()).select_rows(rows))
+        is_stored = match_values(rows, self.store.read_windows(sensor.sensor_id, rows.times_s, 0))
+        if is_stored.any():
+            values = np.where(is_stored, rows.values, np.float32(np.nan))
+            self.store.queue_deletion(sensor.sensor_id, Readings(rows.times_s, values))
+        return bool(is_stored.any())
 
     def select_covered(self, sensor: SensorRecord, history: Observations, is_offload: bool) -> Observations:
         """Return the part of `history` within the sensor's readings, and for an offload the stored ones."""

@@ -47,6 +47,8 @@ from joulefed.protocol.sensor_messages import (
     StatusRequest,
     Transfer,
     UpdateUpload,
+    WithdrawalReply,
+    WithdrawalRequest,
     compute_trainer_id,
 )
 
@@ -100,6 +102,8 @@ class SensorService:
             return self._handle_check_in(sensor, request)
         if isinstance(request, FarmRequest):
             return FarmReply(self.config.farm_id)
+        if isinstance(request, WithdrawalRequest):
+            return WithdrawalReply(self._job_readings.withdraw_values(sensor, request.readings))
         if isinstance(request, StatusRequest):
             job = self.delivery.get_job_status(sensor.sensor_id)
             return job if job.round_id == request.round_id else JobStatus(request.round_id, JobState.UNKNOWN)

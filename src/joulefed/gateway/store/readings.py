@@ -114,6 +114,7 @@ class ReadingsStore:
         self._quota_bytes = quota_bytes
         self._queued: dict[str, Readings] = {}
         self._queued_frames: dict[str, bytes] = {}
+        self._queued_deletions: dict[str, Readings] = {}
         self._queue_lock = threading.Lock()
         self._flush_lock = threading.Lock()
         self._corruption: CorruptDatabaseError | None = None
@@ -142,6 +143,11 @@ class ReadingsStore:
             with self._queue_lock:
                 self._queued[sensor_id] = _merge_values(self._get_queued(sensor_id), readings)
 
+    def queue_deletion(self, sensor_id: str, readings: Readings) -> None:
+        """Let the next flush delete each stored value that equals one of `readings`. A failure forgets it."""
+        with self._queue_lock:
+            self._queued_deletions[sensor_id] = readings
+
     def queue_frames(self, sensor_id: str, content: bytes) -> None:
         """Replace the list of the sensor's recent radio frames. It is durable before any later reading."""
         with self._queue_lock:
@@ -159,11 +165,16 @@ class ReadingsStore:
         """Write the queued readings, evict the oldest days beyond the quota, and return True on success."""
         with self._flush_lock:
             queued, frames = self._queued.copy(), self._queued_frames.copy().items()
+            with self._queue_lock:
+                deletions = self._queued_deletions
+                self._queued_deletions = {}
             try:
                 if self._corruption:
                     self._replace_file(self._corruption)
                 if queued:
                     self._write_readings(queued, may_refuse=False, frames=frames)
+                if deletions:
+                    self.delete_readings(deletions)
             except StorageError as error:
                 self._record_error("readings_not_stored", error)
                 self._truncate_queue()
@@ -179,7 +190,7 @@ class ReadingsStore:
     async def flush_periodically(self) -> None:
         while True:
             await asyncio.sleep(WRITE_INTERVAL_S)
-            if self._queued or self._corruption:
+            if self._queued or self._queued_deletions or self._corruption:
                 await asyncio.to_thread(self.flush_queue)
 
     def import_readings(self, by_sensor: Mapping[str, Readings]) -> dict[str, int]:
