@@ -7,6 +7,7 @@ from joulefed.protocol.cohorts import find_standby
 from joulefed.protocol.outcomes import Mode
 from joulefed.simulation.reporting.measures import Outcome
 from joulefed.simulation.virtual.runner import Simulation
+from tests.support.partitioned_planner import PartitionedPlanner
 from tests.support.worlds import build_world
 
 DENSE = "sensor.slice_bytes = 2097152"
@@ -33,6 +34,17 @@ def test_only_the_cohort_works_during_a_round():
         assert result.backhaul_request_count < 6 * len(world.gateways.ids)
     # The others have reported between the rounds.
     assert (simulation.planner.ledger.reports.seen_round_number == 3).mean() > 0.95
+
+
+def test_partitions_fill_the_quorum_of_a_short_round_together():
+    """Each sees older forecasts of the others, which promise jobs sooner than its own can end."""
+    fleet = """
+    round.quorum = 800
+    fleet = {farm_count = 1600, sensor_count = 80000, farm_size_sigma = 0.9, absence_probability = 0.1}
+    link.fading_sigma = 0.4
+    """
+    simulation = Simulation(build_world(DENSE, MANY_FARMS, fleet), planner=PartitionedPlanner(3))
+    assert max(simulation.run_round().publish_delay_s for _ in range(3)) < 20
 
 
 def test_standby_farms_supply_the_quorum_if_the_cohort_is_down(monkeypatch):

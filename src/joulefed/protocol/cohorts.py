@@ -18,6 +18,7 @@ from joulefed.protocol.messages import Cohort
 # After the round's end. The version goes out first, and most sensors have woken by then.
 STANDBY_REPORT_DELAY_S = 30.0
 STANDBY_REPORT_SPREAD_S = 60.0
+STANDBY_REPORT_GROUP_COUNT = 10  # Reports that arrive together share a commit.
 MAX_STANDBY_REPORT_FRACTION = 0.45  # Of the time until the next round, whose announcement may take half.
 STANDBY_FETCH_SPREAD_S = 10.0  # After the opening, for the requests that wait for the round's version.
 
@@ -45,7 +46,8 @@ def compute_report_delays(positions: ArrayLike, idle_s: float) -> NDArray[np.flo
     """Return how long after a round's end each standby gateway reports. No round opens for `idle_s`."""
     longest_s = STANDBY_REPORT_DELAY_S + STANDBY_REPORT_SPREAD_S
     scale = min(MAX_STANDBY_REPORT_FRACTION * max(idle_s, 0.0) / longest_s, 1.0)
-    return np.asarray(scale * (STANDBY_REPORT_DELAY_S + STANDBY_REPORT_SPREAD_S * np.asarray(positions)))
+    fractions = np.floor(STANDBY_REPORT_GROUP_COUNT * np.asarray(positions)) / STANDBY_REPORT_GROUP_COUNT
+    return np.asarray(scale * (STANDBY_REPORT_DELAY_S + STANDBY_REPORT_SPREAD_S * fractions))
 
 
 def _measure_distances(cohort: Cohort, positions: ArrayLike) -> NDArray[np.float64]:

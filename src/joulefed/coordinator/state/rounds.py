@@ -48,9 +48,12 @@ def get_announcement_time(view: View) -> float:
     It leaves half of the gap between the rounds for the checkpoints. A slow round leaves no gap, so a
     command that needs one, such as a rollback, sets `control.hold`. Unlike a pause, that ends by itself.
     """
-    entry, has_sensors = view.round, any(head.sensor_count for head in view.heads)
+    entry = view.round
+    # Before a first round, the gateways need the time to learn whether they are in its cohort.
+    is_large = sum(head.gateway_count for head in view.heads) > view.control.settings.min_cohort_size
+    is_early = is_large or any(head.sensor_count for head in view.heads)
     time_s = entry.next_open_at_s
-    if has_sensors and view.control.settings.policy is PolicyName.INCREMENTAL:
+    if is_early and view.control.settings.policy is PolicyName.INCREMENTAL:
         time_s -= min(ANNOUNCEMENT_LEAD_S, max(time_s - entry.closed_at_s, 0) / 2)
     if _is_forecast_pending(view):
         time_s = max(time_s, entry.closed_at_s + FORECAST_TIMEOUT_S)

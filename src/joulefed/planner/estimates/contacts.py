@@ -33,6 +33,9 @@ class ContactTable(Table):
     report_at_s: Floats = add_column("f8", -np.inf)
     report_by_s: Floats = add_column("f8", np.inf)
     hold_until_s: Floats = add_column("f8", 0.0)
+    # Of large batches: when the last one is thought to have left, and the earliest time for the next.
+    batch_sent_at_s: Floats = add_column("f8", -np.inf)
+    next_batch_at_s: Floats = add_column("f8", -np.inf)
     retry_end_at_s: Floats = add_column("f8", -np.inf)  # Sensors that an outage turned away return by then.
 
 

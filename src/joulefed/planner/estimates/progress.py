@@ -135,13 +135,18 @@ class Progress:
 
     def _wait_for_next_batches(self, now_s: float) -> None:
         """Have the new jobs of each gateway that has sent its large batch finish no sooner than its next."""
-        queues, holds_s = self.queues, self._state.contacts.table.hold_until_s
+        queues, table = self.queues, self._state.contacts.table
+        holds_s = table.hold_until_s
         idle_at_s = np.full(len(holds_s), -np.inf)
         np.maximum.at(idle_at_s, self.gateways, self.finish_at_s - queues.latency_s[self.gateways])
-        sent_at_s = idle_at_s.clip(holds_s - queues.job_cpu_s, holds_s)
-        has_sent = self.transfers.is_large & (idle_at_s > -np.inf) & (holds_s > 0) & (sent_at_s < now_s)
-        start_at_s = holds_s + self.transfers.gap_s - queues.job_cpu_s
-        np.maximum(queues.channel_free_at_s, start_at_s, out=queues.channel_free_at_s, where=has_sent)
+        sent_at_s = np.maximum(idle_at_s.clip(holds_s - queues.job_cpu_s, holds_s), table.next_batch_at_s)
+        has_sent = self.transfers.is_large & (holds_s > 0) & (sent_at_s < now_s)
+        has_sent &= idle_at_s > table.batch_sent_at_s
+        table.batch_sent_at_s[has_sent] = now_s
+        table.next_batch_at_s[has_sent] = (np.maximum(sent_at_s, holds_s) + self.transfers.gap_s)[has_sent]
+        np.maximum(
+            queues.channel_free_at_s, table.next_batch_at_s - queues.job_cpu_s, out=queues.channel_free_at_s
+        )
 
     def _compute_airtimes(self) -> Floats:
         ledger, sensors, gateways = self._state.ledger, self._sensors, self.gateways

@@ -89,8 +89,10 @@ class Target:
         margin_count = _compute_margin(missing_count, variances[index], loss_rate, sigma_count)
 
         # Partitions share what is missing in proportion to their candidates. The peers' curves are older, so
-        # in the next seconds each partition would see only the others' candidates.
-        soon_s = tally.now_s + 2 * state.compute_min_interval(tally.now_s)
+        # until a new job could have ended, each partition would see only the others' candidates.
+        jobs_s = progress.queues.tail_s[state.contacts.table.is_active & (state.ledger.gateways.farm >= 0)]
+        job_s = jobs_s.mean() if len(jobs_s) else 0.0
+        soon_s = tally.now_s + job_s + 2 * state.compute_min_interval(tally.now_s)
         share_index = max(index, grid.find_last_index(soon_s)) if peers else index
         own_count = curve[share_index] - assigned[index] + 1e-9
         share = own_count / sum((max(updates[share_index] - count, 0) for updates, count in peers), own_count)
