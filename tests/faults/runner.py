@@ -75,6 +75,7 @@ async def run_schedule(schedule: Schedule, directory: Path) -> Result:
             await run_stage(harness, "read outcomes", harness.complete_history())
             report = await run_stage(harness, "audit", audit_cluster(harness.cluster.client_config))
             result.errors += [f"audit: {violation}" for violation in report.violations]
+            result.counts["versions.without_payloads"] = report.skipped_count
         except StageError as error:
             result.errors.append(str(error))
         result.errors += [f"client: {error!r}" for error in harness.fleet.context.errors]

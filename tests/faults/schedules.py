@@ -50,6 +50,20 @@ _STAGING_KINDS = (
 )
 
 
+def add_dense_batches(setup: Setup) -> Setup:
+    """Batches have 36 or 262 kB, so threads sum them, and some payloads go to a majority only.
+
+    The quota holds the payloads of a few rounds, and all decisions and receipts.
+    """
+    return replace(
+        setup,
+        parameter_count=2**16,
+        precision_bits=4,  # The checker does not decode dithered steps.
+        fleet=replace(setup.fleet, dense_fraction=0.8),
+        replica_overrides=setup.replica_overrides | {"segment_quota_bytes": 24 * 2**20},
+    )
+
+
 def create_schedule(seed: int, chosen_kinds: list[str] | None = None, replica_count: int = 3) -> Schedule:
     """Every third seed repeats one kind of fault alone, taking the kinds in turn. The others mix kinds.
 

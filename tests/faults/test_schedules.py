@@ -6,7 +6,14 @@ from msgspec.structs import replace
 
 from tests.faults.kinds import FAULT_KINDS
 from tests.faults.runner import run_schedule
-from tests.faults.schedules import QUICK_SETUP, SINGLE_UPDATE_SUMS_BYTES, Schedule, Step, create_schedule
+from tests.faults.schedules import (
+    QUICK_SETUP,
+    SINGLE_UPDATE_SUMS_BYTES,
+    Schedule,
+    Step,
+    add_dense_batches,
+    create_schedule,
+)
 from tests.faults.triggers import Trigger
 
 SCHEDULES = {
@@ -26,6 +33,13 @@ SCHEDULES = {
             Step("pause_replica_for_a_round", Trigger.BATCH_WRITTEN),
             Step("cut_all_power", Trigger.UPLOAD_PEAK, 0.5),
             Step("leave_majority_with_old_disk", Trigger.UPLOAD_PEAK, 0.0),
+        ],
+    ),
+    "dense_batches": (
+        add_dense_batches(QUICK_SETUP),
+        [
+            Step("kill_replica", Trigger.UPLOAD_PEAK, 0.5),
+            Step("cut_all_power", Trigger.SEGMENT_WRITTEN, 0.5),
         ],
     ),
     "empty_disk": (
@@ -78,6 +92,8 @@ def test_promises_hold_and_rounds_resume(name, tmp_path):
     assert result.counts["rounds.published"] >= 2
     assert result.counts["updates.duplicate"] > 0
     assert result.counts["offers.handed_over"] > 0 and result.counts["offers.released"] > 0
+    if schedule.setup.fleet.dense_fraction:
+        assert result.counts["payloads.written"] > 0
     if schedule.setup.max_inline_sums_bytes:
         assert result.counts["batches.committed_staged"] > 0
         assert result.counts["plans.compressed"] > 0

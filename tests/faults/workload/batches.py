@@ -16,7 +16,10 @@ _UPDATE_SCALE = 0.05
 
 
 class BatchFactory:
-    def __init__(self, layout: ModelLayout, seed: int, precision_bits: int) -> None:
+    def __init__(
+        self, layout: ModelLayout, seed: int, precision_bits: int, dense_fraction: float = 0.0
+    ) -> None:
+        self._dense_fraction = dense_fraction
         self._precision_bits = precision_bits
         self._layout = layout
         self._generator = np.random.default_rng(seed)
@@ -49,8 +52,11 @@ class BatchFactory:
         ]
         sums: dict[int, np.ndarray] = {}
         weights: dict[int, float] = {}
+        is_dense = self._dense_fraction and self._generator.random() < self._dense_fraction
         for member in members:
             own_blocks = self._generator.integers(self._layout.block_count, size=_OWN_BLOCK_COUNT)
+            if is_dense:
+                own_blocks = np.arange(self._layout.block_count)
             for block in {0, *own_blocks.tolist()}:
                 update = self._generator.uniform(-_UPDATE_SCALE, _UPDATE_SCALE, self._layout.block_size)
                 sums[block] = sums.get(block, 0.0) + member.weight * update

@@ -28,6 +28,7 @@ class FleetShape(msgspec.Struct, frozen=True):
     capacity: int = 20
     old_gateway_interval: int = 4  # One in so many numbers no reports, and so takes no offers.
     is_erratic: bool = True  # False: gateways send only valid requests, and use the product's client.
+    dense_fraction: float = 0.0  # Of the batches: every member has updated the whole model.
 
 
 class ScriptedFleet:
@@ -40,7 +41,7 @@ class ScriptedFleet:
         core_type: type[RoundCore],
     ) -> None:
         generator = random.Random(seed)
-        batches = BatchFactory(history.layout, seed, history.settings.precision_bits)
+        batches = BatchFactory(history.layout, seed, history.settings.precision_bits, shape.dense_fraction)
         self.context = FleetContext(
             history.layout, Clock(history.time_scale), generator, batches, shape.capacity, history, core_type
         )
