@@ -8,7 +8,7 @@ import pytest
 
 from joulefed.conformance.endpoint import SENSOR_ID, SENSOR_SECRET
 from joulefed.errors import InputError
-from tests.support.c_sensors import COMMANDS, SensorProcess, build_example, create_c_sensor, is_target_skipped
+from tests.support.c_sensors import COMMANDS, LoggedProcess, build_example, create_c_sensor, is_target_skipped
 from tests.support.in_process_cli import run_in_process
 from tests.support.sensor_check import run_check, select_rules
 
@@ -34,7 +34,7 @@ def create_python_sensor(directory, ports):
         wake_window_s = 1
     """)
     command = [sys.executable, "-m", "joulefed", "sensor", "run", "--config", "sensor.toml"]
-    return SensorProcess(directory, SENSOR_ID, command)
+    return LoggedProcess(directory, SENSOR_ID, command)
 
 
 def test_python_sensor_passes_every_rule_of_one_gateway(tmp_path):

@@ -3,10 +3,14 @@
 import fcntl
 import functools
 import os
+import re
 import shutil
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
+
+import psutil
 
 CLIENT_DIRECTORY = Path(__file__).parents[2] / "clients/c"
 BUILD_DIRECTORY = CLIENT_DIRECTORY / "build"
@@ -15,6 +19,16 @@ COMMANDS = {
     "cortex-m4": [sys.executable, CLIENT_DIRECTORY / "examples/cortex-m4/run_qemu.py"],
 }
 PROGRAMS = {"linux": ("cmake", "cc"), "cortex-m4": ("cmake", "arm-none-eabi-gcc", "qemu-system-arm")}
+
+# The first pattern that matches a section's name and file gives its part.
+PART_PATTERNS = {
+    "cryptography": "mbedcrypto|crypto_mbedtls|crypto_arena",
+    "slice": r"\.bss\.slice_buffer",
+    "library": r"libjoulefed_sensor|\.bss\.(sensor|frame) ",
+    "zcbor": "libjoulefed_payloads",
+    "example": "sensor.dir",
+    "C runtime": "",
+}
 
 
 def is_target_skipped(target):
@@ -31,7 +45,7 @@ def build_example(target):
         )
 
 
-class SensorProcess:
+class LoggedProcess:
     """A context manager for a process that runs in `directory`, and prints to a file there."""
 
     def __init__(self, directory, name, command):
@@ -49,7 +63,11 @@ class SensorProcess:
         self._process.wait()
 
     def restart(self):
-        self.__exit__()
+        """Kill the process, as a power cut does, and start it again."""
+        for child in psutil.Process(self._process.pid).children(recursive=True):
+            child.kill()
+        self._process.kill()
+        self._process.wait()
         self.__enter__()
 
     def read_events(self):
@@ -68,4 +86,29 @@ def create_c_sensor(directory, command, sensor_id, secret, ports, **options):
     arguments = [f"id={sensor_id}", f"secret_file={sensor_id}.key", f"state_file={sensor_id}.state"]
     arguments += [f"gateway={gateway_id}@127.0.0.1:{port}" for gateway_id, port in ports.items()]
     arguments += [f"{name}={value}" for name, value in options.items()]
-    return SensorProcess(directory, sensor_id, [*command, *arguments])
+    return LoggedProcess(directory, sensor_id, [*command, *arguments])
+
+
+def measure_footprint(stack_bytes):
+    """Return the Cortex-M4 example's bytes of flash and of RAM, each by part, from its linker map.
+
+    The part "other" is all that the linker adds. RAM also has `stack_bytes`, and not the stack's reservation.
+    """
+    directory = BUILD_DIRECTORY / "cortex-m4"
+    listing = subprocess.check_output(["arm-none-eabi-size", "-A", directory / "sensor"], text=True)
+    sizes = {name: int(size) for name, size in re.findall(r"^(\.\S+) +(\d+)", listing, re.MULTILINE)}
+    totals = subprocess.check_output(["arm-none-eabi-size", directory / "sensor"], text=True).splitlines()[1]
+    text_bytes, data_bytes, bss_bytes = map(int, totals.split()[:3])
+    linked = (directory / "sensor.map").read_text().partition("Linker script and memory map")[2]
+    flash, ram = Counter(), Counter(stack=stack_bytes)
+    for section, size, path in re.findall(r"^ (\.\S+)\s+0x\w+ +(0x\w+) (\S+)$", linked, re.MULTILINE):
+        part = next(
+            name for name, pattern in PART_PATTERNS.items() if re.search(pattern, f"{section} {path}")
+        )
+        if section.startswith((".text", ".rodata", ".data")):
+            flash[part] += int(size, 16)
+        if section.startswith((".data", ".bss")):
+            ram[part] += int(size, 16)
+    flash["other"] = text_bytes + data_bytes - flash.total()
+    ram["other"] = data_bytes + bss_bytes - sizes[".stack"] + stack_bytes - ram.total()
+    return flash, ram

@@ -10,7 +10,7 @@ from joulefed.conformance.scenarios import POWER_CYCLE_PROMPT
 
 
 class CheckOperator:
-    """Follows the check's prompts. `create_sensor` maps the gateways' ports to a SensorProcess."""
+    """Follows the check's prompts. `create_sensor` maps the gateways' ports to a LoggedProcess."""
 
     def __init__(self, stack, create_sensor):
         self.lines = []

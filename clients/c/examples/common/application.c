@@ -12,7 +12,7 @@
 #define GOODPUT_BPS 1000000
 #define USAGE                                                                                                \
     "usage: sensor id=ID secret_file=FILE state_file=FILE gateway=ID@HOST:PORT... [energy_j=N] "             \
-    "[train_j=N] [train_s=N] [raw_bytes=N] [block_count=N] [time_scale=N]"
+    "[train_j=N] [tx_power_w=N] [raw_bytes=N] [block_count=N] [time_scale=N]"
 
 static float slice_buffer[JF_SLICE_BUFFER_LENGTH(SLICE_BLOCK_COUNT, BLOCK_SIZE)];
 
@@ -65,8 +65,8 @@ static void set_argument(application *app, const char *name, char *value, const 
         app->energy_j = parse_number(name, value);
     } else if (strcmp(name, "train_j") == 0) {
         config->profile.train_j = (float)parse_number(name, value);
-    } else if (strcmp(name, "train_s") == 0) {
-        config->profile.train_s = (float)parse_number(name, value);
+    } else if (strcmp(name, "tx_power_w") == 0) {
+        config->profile.tx_power_w = (float)parse_number(name, value);
     } else if (strcmp(name, "raw_bytes") == 0) {
         config->profile.raw_bytes = parse_number(name, value);
     } else if (strcmp(name, "block_count") == 0) {
