@@ -1,15 +1,20 @@
 PYTHON ?= python3
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: demo test lint setup setup-test etcd mosquitto
+.PHONY: demo test test-c lint setup setup-test etcd mosquitto
 
 demo: setup
 	.venv/bin/joulefed demo $(DEMO_ARGS)
 
 # Under PYTHONDONTWRITEBYTECODE, each of the tests' 600 processes would otherwise compile the package again.
-test: lint
+test: lint test-c
 	.venv/bin/python -m compileall -q src tests
 	.venv/bin/pytest --numprocesses auto --dist loadfile --no-loadscope-reorder $(PYTEST_ARGS)
+
+# Like the tests that need another program, these are skipped without it, except in CI.
+test-c: setup-test
+	@if [ -n "$$CI" ] || { command -v cmake && command -v cc; } >/dev/null; then $(MAKE) -C clients/c test; \
+	else echo "Skipped the tests of clients/c, which need CMake and a C compiler"; fi
 
 lint: setup-test
 	.venv/bin/ruff check .
