@@ -6,6 +6,7 @@ import socket
 import ssl
 import struct
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
@@ -31,12 +32,18 @@ from joulefed.runtime.timeouts import limit_wait
 CONNECT_TIMEOUT_S = 15.0
 HAPPY_EYEBALLS_DELAY_S = 0.25  # RFC 8305.
 # Closing then discards the unsent bytes, which would compete with their own resend.
-_NO_LINGER = struct.pack("ii", 1, 0)
+NO_LINGER = struct.pack("ii", 1, 0)
 # The kernels exchange keepalives without waking either process. They hold the mapping of a mobile NAT, which
 # may expire after 30 s, and end a stream whose path has been dead for about a minute.
 KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 25, "TCP_KEEPINTVL": 10, "TCP_KEEPCNT": 4}
 # A lookup cannot be cancelled. In the default executor, those that hang would delay writes to the disk.
 _LOOKUP_EXECUTOR = ThreadPoolExecutor(thread_name_prefix="getaddrinfo")
+
+
+async def resolve_address(host: str | None, port: int | None) -> Sequence[aiohappyeyeballs.AddrInfoType]:
+    return await asyncio.get_running_loop().run_in_executor(
+        _LOOKUP_EXECUTOR, lambda: socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    )
 
 
 class OutgoingStream(FrameProtocol):
@@ -73,14 +80,11 @@ class OutgoingStream(FrameProtocol):
         loop, location = asyncio.get_running_loop(), urlsplit(self.url)
         try:
             async with limit_wait(CONNECT_TIMEOUT_S):
-                addresses = await loop.run_in_executor(
-                    _LOOKUP_EXECUTOR,
-                    lambda: socket.getaddrinfo(location.hostname, location.port, type=socket.SOCK_STREAM),
-                )
+                addresses = await resolve_address(location.hostname, location.port)
                 tcp_socket = await aiohappyeyeballs.start_connection(
                     addresses, happy_eyeballs_delay=HAPPY_EYEBALLS_DELAY_S
                 )
-            tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
+            tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, NO_LINGER)
             tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             for name in KEEPALIVE_OPTIONS.keys() & vars(socket).keys():
                 tcp_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), KEEPALIVE_OPTIONS[name])

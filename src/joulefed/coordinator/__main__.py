@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from joulefed.config import ReplicaConfig, load_config
 from joulefed.coordinator.api.access import AccessControl
+from joulefed.coordinator.api.gateway.link_pacing import LinkPacer
 from joulefed.coordinator.api.server import Server
 from joulefed.coordinator.worker.bootstrap import load_first_snapshot
 from joulefed.coordinator.worker.expiry import poll_floors
@@ -25,6 +26,7 @@ from joulefed.coordinator.worker.members import MemberFollower
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import JoulefedError
+from joulefed.protocol.membership import Membership
 from joulefed.runtime.http import create_session
 from joulefed.runtime.limits import raise_open_file_limit
 from joulefed.runtime.logs import configure_logging
@@ -50,7 +52,8 @@ async def run_workers(
             partition: ReplicatedBlobStore(config, partition, session, members.get_membership)
             for partition in partitions
         }
-        servers = {partition: Server(access) for partition in partitions}
+        pacer = LinkPacer()
+        servers = {partition: Server(access, pacer) for partition in partitions}
         for partition, server in servers.items():
             await server.start_listening(config, partition, blobs[partition].get_routes())
         polling = asyncio.create_task(members.poll_membership())
@@ -71,10 +74,18 @@ async def run_workers(
         await asyncio.gather(
             *(writer.follow_view(tracker) for writer in mark_writers),
             tracker.follow_changes(),
+            pacer.follow_link(lambda: _list_peers(members.get_membership(), config.name, partitions[0])),
             members.follow_changes(blobs.values(), _report_copied_generation),
             HeartbeatSender(config, tracker, workers).send_heartbeats(),
             *(_run_worker(worker, servers[worker.index]) for worker in workers),
         )
+
+
+def _list_peers(membership: Membership, own_name: str, partition: int) -> list[tuple[str, int]]:
+    """Return the workers of `partition` on the two replicas that follow this one, so that one may fail."""
+    others = [address for address in membership.addresses if address.name != own_name]
+    others.sort(key=lambda address: (address.name < own_name, address.name))
+    return [(address.host, address.get_worker_port(partition)) for address in others[:2]]
 
 
 async def _run_worker(worker: Worker, server: Server) -> None:

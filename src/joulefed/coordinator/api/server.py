@@ -47,10 +47,10 @@ STREAM_ROLES = {STREAM_PROTOCOL_NAME: Role.GATEWAY, PEER_PROTOCOL_NAME: Role.REP
 
 
 class Server:
-    def __init__(self, access: AccessControl) -> None:
+    def __init__(self, access: AccessControl, pacer: LinkPacer | None = None) -> None:
         self._access = access
         self._renewals = RenewalSender()
-        self._pacer = LinkPacer()
+        self._pacer = pacer or LinkPacer()
         self._gateway_streams: WeakSet[GatewayStream] = WeakSet()
         self._gateway_generations = GatewayGenerations({})
         self._membership: Membership | None = None
@@ -142,6 +142,7 @@ class Server:
         self._renewals.add_stream(stream, sender.serial)
         if role is Role.GATEWAY:
             self._gateway_streams.add(stream)
+            self._pacer.streams.add(stream)
             # No gateway states generation 0.
             self._gateway_generations.farms.setdefault(sender.farm_id, {}).setdefault(sender.name, 0)
             stream.record_stored_generation = partial(self._record_generation, sender)

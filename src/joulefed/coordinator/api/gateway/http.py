@@ -53,14 +53,15 @@ class GatewayApi:
             self.service.submit_message(sender, await _read_body(request, idle_timeout_s), future.set_result)
             reply = await asyncio.shield(future)
         if isinstance(reply, ModelReply):
-            await self._wait_for_link(request, sender)
+            await self._wait_for_link(request, sender, reply)
             return await _send_model(request, reply)
         return build_gateway_response(reply)
 
-    async def _wait_for_link(self, request: web.Request, sender: Identity) -> None:
+    async def _wait_for_link(self, request: web.Request, sender: Identity, reply: ModelReply) -> None:
         if connection := request.get_extra_info("socket"):
             is_started = asyncio.Event()
-            transfer = ModelTransfer(is_started.set, partial(has_queued_packets, connection))
+            is_queued = partial(has_queued_packets, connection)
+            transfer = ModelTransfer(is_started.set, is_queued, reply.estimated_bytes, reply.is_urgent)
             self._pacer.add_transfer(sender.serial, transfer)
             await is_started.wait()
 

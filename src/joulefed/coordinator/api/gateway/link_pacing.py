@@ -6,15 +6,25 @@ import struct
 import sys
 import time
 from collections import OrderedDict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import NamedTuple
+from weakref import WeakSet
+
+from joulefed.coordinator.api.gateway.link_rate import PROBE_INTERVAL_S, Peer, QueueProbe, RateController
+from joulefed.runtime.tasks import gather_or_cancel
 
 MAX_QUEUED_COUNT = 8
 MAX_QUEUED_S = 0.1  # Packets that wait longer are not waiting for the link: their neighbour may be gone.
 POLL_INTERVAL_S = 0.001  # The resolution of the event loop's timers.
+MAX_BURST_S = 0.004  # What a late timer may make up for.
+MIN_RATE_LIMITED_COUNT = 32  # Of streams. The replies to fewer gateways overflow no queue for long.
+IDLE_PROBE_INTERVAL_S = 10.0
+# A delay between the replicas may have another cause, so the rate has a floor.
+MIN_BYTES_PER_S = 500e3
+MAX_BACKLOG_S = 60.0
 
 _SO_MEMINFO = 55  # Of Linux. The third counter, SK_MEMINFO_WMEM_ALLOC, covers the packets below TCP.
 _MEMINFO_PREFIX = struct.Struct("3I")
@@ -42,38 +52,89 @@ def has_queued_packets(connection: socket.socket) -> bool:
 class ModelTransfer(NamedTuple):
     start_sending: Callable[[], None]
     is_queued: Callable[[], bool]
+    size_bytes: float = 0.0
+    is_urgent: bool = True  # Whether it is the newest step, for which a round waits.
 
 
 class LinkPacer:
-    """Starts a transfer when an earlier one has no packet left in the link's queue.
+    """Starts the model replies of one process: the urgent ones first, and in turn by gateway.
 
-    The pace therefore follows the link at any rate. A slow or silent gateway delays no other, because TCP
-    keeps its unsent bytes out of that queue.
+    A transfer starts when an earlier one has no packet left in the machine's own queue, so the pace follows
+    that link at any rate. A slow or silent gateway delays no other, because TCP keeps its unsent bytes out of
+    the queue. For a bottleneck beyond the machine, transfers also keep to the rate of a `RateController`.
     """
 
     def __init__(self) -> None:
-        self._waiting: OrderedDict[str, deque[ModelTransfer]] = OrderedDict()  # By gateway, round-robin.
+        self.streams: WeakSet[object] = WeakSet()  # Of all gateways.
+        self._waiting: dict[bool, OrderedDict[str, deque[ModelTransfer]]] = {  # By urgency, then by gateway.
+            True: OrderedDict(),
+            False: OrderedDict(),
+        }
         self._queued: list[tuple[float, ModelTransfer]] = []  # With the time at which each stops counting.
-        self._is_scheduled = False
+        self._is_busy = asyncio.Event()
+        self._probe = QueueProbe()
+        self._controller = RateController()
+        self._next_start_s = 0.0
+        self._is_rate_limited = False  # Since the last probe.
+        self._backlog_bytes = 0.0
+        self._peak_backlog_bytes = 0.0
 
     def add_transfer(self, gateway_serial: str, transfer: ModelTransfer) -> None:
-        self._waiting.setdefault(gateway_serial, deque()).append(transfer)
-        if not self._is_scheduled:
+        self._waiting[transfer.is_urgent].setdefault(gateway_serial, deque()).append(transfer)
+        self._backlog_bytes += transfer.size_bytes
+        self._peak_backlog_bytes = max(self._peak_backlog_bytes, self._backlog_bytes)
+        if not self._is_busy.is_set():
             self._start_transfers()
 
+    async def follow_link(self, list_peers: Callable[[], Sequence[Peer]]) -> None:
+        """Adapt the rate until cancelled. Without a peer that answers, there is no limit."""
+        await gather_or_cancel(self._measure_idle_link(list_peers), self._adapt_rate())
+
+    async def _measure_idle_link(self, list_peers: Callable[[], Sequence[Peer]]) -> None:
+        while True:
+            if not (self._is_busy.is_set() and self._probe.has_peers):
+                is_needed = sys.platform == "linux" and len(self.streams) >= MIN_RATE_LIMITED_COUNT
+                await self._probe.measure_base_delays(list_peers() if is_needed else ())
+            await asyncio.sleep(IDLE_PROBE_INTERVAL_S)
+
+    async def _adapt_rate(self) -> None:
+        while True:
+            await self._is_busy.wait()
+            started_at_s = time.monotonic()
+            delay_s = await self._probe.measure_queue_delay()
+            if delay_s is not None:
+                min_bytes_per_s = max(self._peak_backlog_bytes / MAX_BACKLOG_S, MIN_BYTES_PER_S)
+                self._controller.record_delay(delay_s, self._is_rate_limited, min_bytes_per_s)
+            self._is_rate_limited = False
+            await asyncio.sleep(started_at_s + PROBE_INTERVAL_S - time.monotonic())
+
     def _start_transfers(self) -> None:
-        self._is_scheduled = bool(self._waiting)
-        if not self._is_scheduled:
+        if not any(self._waiting.values()):
+            self._is_busy.clear()
+            self._backlog_bytes = self._peak_backlog_bytes = 0.0
             return
+        self._is_busy.set()
         now_s = time.monotonic()
         self._queued = [(end_s, item) for end_s, item in self._queued if now_s < end_s and item.is_queued()]
+        is_blocked = len(self._queued) >= MAX_QUEUED_COUNT or self._next_start_s > now_s
         # A transport writes at the end of a loop iteration, so no earlier call would see its packets.
-        delay_s = POLL_INTERVAL_S if len(self._queued) >= MAX_QUEUED_COUNT else 0.0
-        asyncio.get_running_loop().call_later(delay_s, self._start_transfers)
-        while self._waiting and len(self._queued) < MAX_QUEUED_COUNT:
-            gateway_serial, transfers = self._waiting.popitem(last=False)
-            transfer = transfers.popleft()
-            if transfers:
-                self._waiting[gateway_serial] = transfers
+        asyncio.get_running_loop().call_later(POLL_INTERVAL_S if is_blocked else 0.0, self._start_transfers)
+        while any(self._waiting.values()) and len(self._queued) < MAX_QUEUED_COUNT:
+            if self._next_start_s > now_s:
+                self._is_rate_limited = True
+                return
+            transfer = self._take_transfer()
+            if self._probe.has_peers:
+                duration_s = transfer.size_bytes / self._controller.bytes_per_s
+                self._next_start_s = max(self._next_start_s, now_s - MAX_BURST_S) + duration_s
             self._queued.append((now_s + MAX_QUEUED_S, transfer))
             transfer.start_sending()
+
+    def _take_transfer(self) -> ModelTransfer:
+        waiting = self._waiting[True] or self._waiting[False]
+        gateway_serial, transfers = waiting.popitem(last=False)
+        transfer = transfers.popleft()
+        if transfers:
+            waiting[gateway_serial] = transfers
+        self._backlog_bytes -= transfer.size_bytes
+        return transfer

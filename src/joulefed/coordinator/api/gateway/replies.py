@@ -27,10 +27,11 @@ class ModelSelection:
     weights: Values
     blocks: Blocks
     version_id: int = 0
+    is_urgent = False
 
     @property
     def size_bytes(self) -> int:
-        return len(self._encode_header()) + self._value_bytes
+        return len(self._encode_header()) + self.estimated_bytes
 
     def encode_chunks(self, prefix: bytes = b"") -> Iterator[bytes | memoryview]:
         """Yield `prefix` and the encoded reply, in chunks of at most `CHUNK_BYTES`."""
@@ -45,7 +46,7 @@ class ModelSelection:
             )
 
     @property
-    def _value_bytes(self) -> int:
+    def estimated_bytes(self) -> int:
         return len(self.blocks) * int(self.weights[0].nbytes)
 
     def _encode_header(self) -> bytes:
@@ -54,7 +55,7 @@ class ModelSelection:
         fields = msgspec.to_builtins(reply, builtin_types=(bytes,))
         fields["values"] = fields.pop("values")
         prefix = encode_message(fields).removesuffix(_EMPTY_BINARY)
-        return prefix + _BIN_32_MARKER + self._value_bytes.to_bytes(4)
+        return prefix + _BIN_32_MARKER + self.estimated_bytes.to_bytes(4)
 
 
 @dataclass(frozen=True)
@@ -65,6 +66,14 @@ class StepSelection:
     steps: list[StepParts]
     blocks: Blocks
     version_id: int
+
+    @property
+    def is_urgent(self) -> bool:
+        return len(self.steps) <= 1
+
+    @cached_property
+    def estimated_bytes(self) -> float:
+        return sum(step.estimate_size(self.blocks) for step in self.steps)
 
     @property
     def size_bytes(self) -> int:

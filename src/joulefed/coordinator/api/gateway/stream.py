@@ -84,7 +84,10 @@ class GatewayStream(FrameProtocol):
         if isinstance(reply, ModelReply):
             self._count_unsent_reply()
             start_sending = partial(self._send_model, request_id, reply)
-            self._add_transfer(ModelTransfer(start_sending, partial(has_queued_packets, self._socket)))
+            is_queued = partial(has_queued_packets, self._socket)
+            self._add_transfer(
+                ModelTransfer(start_sending, is_queued, reply.estimated_bytes, reply.is_urgent)
+            )
         else:
             self.send_frame(request_id, encode_message(reply))
 

@@ -1,0 +1,118 @@
+"""The rate of model replies that a bottleneck outside the machine carries without a long queue.
+
+A switch or a cloud's cap drops what exceeds its rate, and TCP does not prevent that: each of thousands of
+replies fits its connection's first few windows. The same queue delays etcd and the heartbeats. So while
+replies wait, the process times TCP handshakes with other replicas. They cross that queue but no gateway's own
+link, and a peer's kernel answers them however busy its processes are (journal/serving-versions.md).
+"""
+
+import asyncio
+import math
+import socket
+import struct
+from collections import deque
+from collections.abc import Sequence
+from contextlib import suppress
+
+from joulefed.client.stream import NO_LINGER, resolve_address
+
+INITIAL_BYTES_PER_S = 500e6 / 8
+TARGET_DELAY_S = 0.006
+PROBE_INTERVAL_S = 0.025
+PROBE_TIMEOUT_S = 0.06  # Beyond the peer's base round trip. The packet was probably dropped.
+IDLE_PROBE_TIMEOUT_S = 2.0
+BASE_SAMPLE_COUNT = 8
+JITTER_FRACTION = 0.25  # Of a base round trip, which does not count as a queue.
+# Per probe, as natural logarithms of the factor on the rate.
+MAX_INCREASE = 0.04
+MAX_FIRST_INCREASE = 0.15  # Until the first queue is seen.
+MAX_DECREASE = 0.2
+TREND_GAIN = 0.2  # Of the overload that the queue's growth implies. More oscillates, since TCP adds a lag.
+
+_TCP_INFO_RTT = struct.Struct("68xI")  # Linux's `tcpi_rtt`, in microseconds.
+
+Peer = tuple[str, int]  # A host and a port.
+
+
+class RateController:
+    """No I/O. The rate is kept from one version to the next."""
+
+    def __init__(self) -> None:
+        self.bytes_per_s = INITIAL_BYTES_PER_S
+        self._previous_delay_s = 0.0
+        self._max_increase = MAX_FIRST_INCREASE
+
+    def record_delay(self, delay_s: float, is_rate_limited: bool, min_bytes_per_s: float) -> None:
+        """Record one probe's queueing delay, and whether the rate has delayed a reply since the last one."""
+        if delay_s > TARGET_DELAY_S:
+            self._max_increase = MAX_INCREASE
+        overload = (delay_s - self._previous_delay_s) / PROBE_INTERVAL_S
+        self._previous_delay_s = delay_s
+        change = self._max_increase * (1 - delay_s / TARGET_DELAY_S) - TREND_GAIN * overload
+        change = min(max(change, -MAX_DECREASE), self._max_increase if is_rate_limited else 0.0)
+        self.bytes_per_s = max(self.bytes_per_s * math.exp(change), min_bytes_per_s)
+
+
+class QueueProbe:
+    def __init__(self) -> None:
+        self._addresses: dict[Peer, tuple[int, tuple[object, ...]]] = {}  # The family and the socket address.
+        self._base_samples_s: dict[Peer, deque[float]] = {}  # Only of peers that have answered.
+
+    @property
+    def has_peers(self) -> bool:
+        return bool(self._base_samples_s)
+
+    async def measure_base_delays(self, peers: Sequence[Peer]) -> None:
+        """Measure the round trips of the idle link. A peer that does not answer is left out until it does."""
+        round_trips_s = await asyncio.gather(*map(self._measure_idle_round_trip, peers))
+        previous_samples_s = self._base_samples_s
+        self._base_samples_s = {}
+        for peer, round_trip_s in zip(peers, round_trips_s, strict=True):
+            if round_trip_s is not None:
+                samples_s = previous_samples_s.get(peer, deque(maxlen=BASE_SAMPLE_COUNT))
+                samples_s.append(round_trip_s)
+                self._base_samples_s[peer] = samples_s
+
+    async def measure_queue_delay(self) -> float | None:
+        """Return the delay towards the first peer that answers, or None if none accepts connections."""
+        bases_s = {peer: min(samples_s) for peer, samples_s in self._base_samples_s.items()}
+        timeout_s = max(bases_s.values(), default=0.0) + PROBE_TIMEOUT_S
+        pending = {asyncio.create_task(self._time_handshake(peer)): peer for peer in bases_s}
+        try:
+            while pending:
+                done, _ = await asyncio.wait(pending, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+                if not done:
+                    return PROBE_TIMEOUT_S
+                results = [(task.result(), bases_s[pending.pop(task)]) for task in done]
+                delays_s = [
+                    round_trip_s - (1 + JITTER_FRACTION) * base_s
+                    for round_trip_s, base_s in results
+                    if round_trip_s is not None
+                ]
+                if delays_s:
+                    return max(min(delays_s), 0.0)
+            return None
+        finally:
+            for task in pending:
+                task.cancel()
+
+    async def _measure_idle_round_trip(self, peer: Peer) -> float | None:
+        with suppress(OSError):
+            async with asyncio.timeout(IDLE_PROBE_TIMEOUT_S):
+                for family, *_, address in await resolve_address(*peer):
+                    self._addresses[peer] = (family, address)
+                    round_trip_s = await self._time_handshake(peer)
+                    if round_trip_s is not None:
+                        return round_trip_s
+        return None
+
+    async def _time_handshake(self, peer: Peer) -> float | None:
+        """Return the kernel's measurement, which a busy event loop does not lengthen."""
+        family, address = self._addresses[peer]
+        with suppress(OSError), socket.socket(family) as connection:
+            connection.setblocking(False)
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, NO_LINGER)
+            await asyncio.get_running_loop().sock_connect(connection, address)
+            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_RTT.size)
+            return float(_TCP_INFO_RTT.unpack(info)[0]) / 1e6
+        return None
