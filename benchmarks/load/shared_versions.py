@@ -28,15 +28,16 @@ class SharedVersions:
 
     def apply_reply(self, base_id: int, rows: np.ndarray, reply: ModelBlocks) -> np.ndarray:
         """Return the shared values of the reply's version."""
-        key = (base_id, reply.version_id, int(rows[0]), len(rows))
+        version_id = reply.reached_id or reply.version_id
+        key = (base_id, version_id, int(rows[0]), len(rows))
         if self._checked_replies.get(key) != reply:
-            self._decode_reply(base_id, rows, reply)
+            self._decode_reply(base_id, version_id, rows, reply)
             if len(self._checked_replies) > 1000:
                 self._checked_replies.clear()
             self._checked_replies[key] = reply
-        return self._values[reply.version_id]
+        return self._values[version_id]
 
-    def _decode_reply(self, base_id: int, rows: np.ndarray, reply: ModelBlocks) -> None:
+    def _decode_reply(self, base_id: int, version_id: int, rows: np.ndarray, reply: ModelBlocks) -> None:
         layout = self._layout
         started_at_s = time.thread_time()
         values = (
@@ -46,9 +47,9 @@ class SharedVersions:
             add_step(values, rows.astype(np.uint32), step, layout)
         if 4 * len(rows) >= layout.block_count:
             self.decoding_s = (time.thread_time() - started_at_s) * layout.block_count / len(rows)
-        if reply.version_id not in self._values:
-            self._values[reply.version_id] = np.full((layout.block_count, layout.block_size), np.nan, "f4")
-        shared = self._values[reply.version_id]
+        if version_id not in self._values:
+            self._values[version_id] = np.full((layout.block_count, layout.block_size), np.nan, "f4")
+        shared = self._values[version_id]
         is_new = np.isnan(shared[rows, 0])
         shared[rows[is_new]] = values[is_new]
         if not np.array_equal(shared[rows], values):

@@ -4,11 +4,17 @@ import asyncio
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from joulefed.client.fetch_window import MIN_QUEUE_DELAY_S, FetchWindow
 from joulefed.client.versions import VersionFetcher
-from joulefed.coordinator.api.gateway.fetches import MAX_STEP_COUNT, FetchService, parse_requested_blocks
+from joulefed.coordinator.api.gateway.fetches import (
+    MAX_UNCHUNKED_STEP_COUNT,
+    FetchService,
+    parse_requested_blocks,
+)
 from joulefed.errors import InputError
+from joulefed.learning import steps
 from joulefed.protocol.codec import decode_reply, decode_request, encode_message
 from joulefed.protocol.messages import FetchModel
 from joulefed.protocol.settings import ModelLayout
@@ -22,15 +28,15 @@ COPY_BYTES = len(BLOCKS) * 1024
 class Link:
     time_scale = 1.0
 
-    def __init__(self, bytes_per_s=8000.0, round_trip_s=0.5, idle_s=800.0):
+    def __init__(self, bytes_per_s=8000.0, round_trip_s=0.5, idle_s=800.0, layout=LAYOUT):
         self.bytes_per_s, self.round_trip_s, self.idle_s = bytes_per_s, round_trip_s, idle_s
-        self.fetcher = VersionFetcher(self.send_request, LAYOUT, self, lambda: self.idle_s)
+        self.fetcher = VersionFetcher(self.send_request, layout, self, lambda: self.idle_s)
         self.model = None
         self.before_reply = {}  # By the number of replies so far: a coroutine to await.
         self.now_s = self._free_at_s = 0.0
         self._random = np.random.default_rng(0)
         self._delivery = asyncio.Lock()
-        self.connect_to(VersionChain(LAYOUT))
+        self.connect_to(VersionChain(layout))
 
     def connect_to(self, chain):
         self.chain, self.service = chain, FetchService(chain.read_blob)
@@ -44,6 +50,7 @@ class Link:
             if action := self.before_reply.pop(len(self.reply_sizes), None):
                 await action
             request = decode_request(encode_message(request))
+            self.request_sizes.append(len(encode_message(request)))
             blocks = parse_requested_blocks(request, self.chain.layout)
             reply = await self.service.build_reply(self.chain.view, request, blocks)
             data = b"".join(reply.encode_chunks())
@@ -55,10 +62,11 @@ class Link:
             self.now_s = self._free_at_s + self.round_trip_s / 2
         return decode_reply(data)
 
-    async def fetch_and_check(self, blocks=BLOCKS, hold_s=0.0):
+    async def fetch_and_check(self, blocks=BLOCKS, hold_s=0.0, min_version=0):
         """Return the bytes received, once the gateway holds exactly the newest version."""
+        self.request_sizes = []
         self.reply_sizes, self.max_queue_delay_s = [], 0.0
-        self.model = await self.fetcher.fetch_blocks(blocks, 0, self.model, hold_s)
+        self.model = await self.fetcher.fetch_blocks(blocks, min_version, self.model, hold_s)
         assert self.model.version == len(self.chain.refs) - 1
         assert self.model.values.tobytes() == self.chain.weights[-1][blocks].tobytes()
         return sum(self.reply_sizes)
@@ -90,7 +98,7 @@ async def test_only_added_blocks_are_copied():
     assert await link.fetch_and_check(BLOCKS[5:]) < 0.18 * COPY_BYTES
 
 
-@pytest.mark.parametrize("step_count", [1, MAX_STEP_COUNT + 1])
+@pytest.mark.parametrize("step_count", [1, MAX_UNCHUNKED_STEP_COUNT + 1])
 async def test_same_version_number_of_another_cluster_is_no_base(step_count):
     link = Link()
     await link.fetch_and_check()
@@ -145,3 +153,67 @@ async def test_held_request_gets_the_whole_step_unless_the_link_has_been_too_slo
         reply_counts.append(len(link.reply_sizes))
     assert reply_counts[:3] == [1, 1, 1]
     assert link.max_queue_delay_s < 70
+
+
+DENSE_LAYOUT = ModelLayout(256, 256)
+DENSE_BLOCKS = np.arange(256, dtype=np.uint32)
+DENSE_COPY_BYTES = 256 * 1024
+
+
+@pytest.fixture
+async def dense_link(monkeypatch):
+    """A restarted gateway, which holds version 0 and knows nothing of its link. A step has four chunks."""
+    monkeypatch.setattr(steps, "CHUNK_VALUE_COUNT", 64 * 256)
+    link = Link(layout=DENSE_LAYOUT)
+    await link.fetch_and_check(DENSE_BLOCKS)
+    link.fetcher = VersionFetcher(link.send_request, DENSE_LAYOUT, link, lambda: link.idle_s)
+    return link
+
+
+@pytest.mark.parametrize("is_dithered", [True, False])
+@pytest.mark.parametrize(("hold_s", "min_version"), [(60.0, 0), (0.0, 1)])
+async def test_dense_step_takes_one_short_request(dense_link, is_dithered, hold_s, min_version):
+    chain = dense_link.chain
+    await (chain.publish_dense_versions(1) if is_dithered else chain.publish_versions(4))
+    await dense_link.fetch_and_check(DENSE_BLOCKS, hold_s, min_version)
+    (request_bytes,) = dense_link.request_sizes
+    assert request_bytes < 100
+
+
+async def test_dense_gateways_share_one_reply_if_it_suits_their_requests(dense_link):
+    await dense_link.chain.publish_dense_versions(1)
+    request = FetchModel(0, base_id=dense_link.model.version_id, accepts_chunks=True)
+
+    async def build_reply(blocks=DENSE_BLOCKS, **changes):
+        return await dense_link.service.build_reply(
+            dense_link.chain.view, replace(request, **changes), blocks
+        )
+
+    async def decode_built_reply(*arguments, **changes):
+        return decode_reply(b"".join((await build_reply(*arguments, **changes)).encode_chunks()))
+
+    assert await build_reply() is await build_reply(max_bytes=10_000)
+    assert (await decode_built_reply(max_bytes=100)).block_count == 64
+    assert len((await decode_built_reply(DENSE_BLOCKS[70:80])).steps) == 1
+    assert (await decode_built_reply(accepts_chunks=False)).values == dense_link.chain.weights[1].tobytes()
+    await dense_link.chain.publish_dense_versions(1)
+    assert len((await decode_built_reply()).steps) == 8
+
+
+@pytest.mark.parametrize(("step_count", "max_fraction"), [(30, 0.8), (55, 1.05)])
+async def test_returning_dense_gateway_takes_the_smaller_of_steps_and_copy_in_small_parts(
+    dense_link, step_count, max_fraction
+):
+    await dense_link.chain.publish_dense_versions(step_count)
+    dense_link.idle_s = 0.0
+    size_bytes = await dense_link.fetch_and_check(DENSE_BLOCKS, min_version=step_count)
+    assert size_bytes < max_fraction * DENSE_COPY_BYTES
+    assert dense_link.max_queue_delay_s < 2.0  # A receipt waits no longer, and a break loses no more.
+
+
+async def test_version_published_while_a_dense_gateway_catches_up_costs_one_step(dense_link):
+    await dense_link.chain.publish_dense_versions(10)
+    dense_link.idle_s = 0.0
+    dense_link.before_reply[5] = dense_link.chain.publish_dense_versions(1)
+    assert await dense_link.fetch_and_check(DENSE_BLOCKS, min_version=10) < 0.3 * DENSE_COPY_BYTES
+    assert dense_link.model.version == 11

@@ -8,6 +8,7 @@ from joulefed.coordinator.log.formats import Model
 from joulefed.coordinator.log.records import encode_stored
 from joulefed.coordinator.log.versions import VersionReader
 from joulefed.learning.aggregation import Accumulator
+from joulefed.learning.steps import compute_version
 from joulefed.learning.tensors import get_table
 from joulefed.storage.blobs import compute_digest
 from joulefed.storage.refs import BlobKind, BlobRef
@@ -45,6 +46,16 @@ class VersionChain:
             )
             step = round_step(sums.sums / 4, precision_bits, round_id)
             self.weights.append((self.weights[-1] + step).astype(np.float32))
+
+    async def publish_dense_versions(self, count):
+        """Every block has the same weight, so each step is dithered, in chunks."""
+        table = get_table(self.layout)
+        for _ in range(count):
+            sums, round_id = Accumulator(self.layout), len(self.refs)
+            sums.sums[:], sums.weights[:] = self._random.normal(size=sums.sums.shape), 4.0
+            reader = VersionReader(self.read_blob)
+            self._store_model(await reader.build_successor(self.refs[-1], sums, table, 1, round_id))
+            self.weights.append(compute_version(self.weights[-1], sums, table, 1, round_id))
 
     def _store_model(self, model):
         data = encode_stored(model)

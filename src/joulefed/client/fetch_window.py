@@ -60,9 +60,9 @@ class FetchWindow:
         self._pending.append(PendingRequest(max_bytes, now_s, self._delivered_bytes))
         return self._pending[-1]
 
-    def start_held_request(self, now_s: float, hold_s: float) -> PendingRequest:
+    def start_first_request(self, now_s: float, hold_s: float, min_bytes: float) -> PendingRequest:
         """Return a request for what the link delivers in `hold_s`. Its wait will count as transfer time."""
-        max_bytes = int(min(max(self._bytes_per_s * hold_s, MIN_REQUEST_BYTES), MAX_FETCH_BYTES))
+        max_bytes = int(min(max(self._bytes_per_s * hold_s, min_bytes, MIN_REQUEST_BYTES), MAX_FETCH_BYTES))
         self._pending.append(PendingRequest(max_bytes, now_s, self._delivered_bytes))
         return self._pending[-1]
 

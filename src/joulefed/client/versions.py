@@ -27,6 +27,7 @@ from joulefed.protocol.settings import ModelLayout
 
 NO_VERSION_ID = 0
 OLDER_VERSION_RETRY_S = 1.0
+DENSE_STEP_FRACTION = 1 / 7  # Of a copy: more than a step at 4 bits.
 
 logger = structlog.get_logger()
 
@@ -77,8 +78,9 @@ class VersionFetcher:
         download = self._download_type(blocks, self._layout, min_version, held)
         tasks: set[asyncio.Task[None]] = set()
         self._window.start_fetch()
-        if hold_s > 0:
-            first = self._window.start_held_request(self._clock.get_time(), hold_s)
+        step_bytes = self._bound_dense_step(blocks, min_version, held, hold_s)
+        if hold_s > 0 or step_bytes:
+            first = self._window.start_first_request(self._clock.get_time(), hold_s, step_bytes)
             rows = download.find_outdated_rows()
             request = download.build_request(rows, first.max_bytes)
             real_hold_s = min(hold_s / self._clock.time_scale, MAX_WATCH_TIMEOUT_S)
@@ -103,6 +105,21 @@ class VersionFetcher:
         finally:
             for task in tasks:
                 task.cancel()
+
+    def _bound_dense_step(
+        self, blocks: Blocks, min_version: int, held: CachedModel | None, hold_s: float
+    ) -> float:
+        """Return a size that covers the reply if it will be one step of the whole model, and otherwise 0.
+
+        That reply is the same for all gateways. It follows the round's end, when nothing else needs the link.
+        """
+        if held is None or held.version_id == NO_VERSION_ID or len(held.blocks) < self._layout.block_count:
+            return 0.0
+        is_after_round = hold_s > 0 or self._get_idle_time() > 0
+        expected_version = min_version + (hold_s > 0)
+        if is_after_round and expected_version == held.version + 1 and len(blocks) == len(held.blocks):
+            return DENSE_STEP_FRACTION * self._copy_block_bytes * len(blocks)
+        return 0.0
 
     def _expects_chunks(self, blocks: Blocks) -> bool:
         return len(blocks) == self._layout.block_count if self._has_chunks is None else self._has_chunks
@@ -162,7 +179,7 @@ class Download:
         self._is_requested[requested_rows] = False
         rows = requested_rows[: reply.block_count]
         self.store_values(rows, reply)
-        self.version_ids[rows] = reply.version_id
+        self.version_ids[rows] = reply.reached_id or reply.version_id
         if reply.version >= self.version:
             self.version, self.newest_id = reply.version, reply.version_id
 

@@ -466,6 +466,7 @@ class ModelBlocks(Message, frozen=True):
     version_id: int = 0
     block_count: int = 0
     steps: tuple[Step, ...] = ()  # Oldest first.
+    reached_id: int = 0  # With `accepts_chunks`: `steps` may end at this older version. 0 if they do not.
 
 
 class Rejected(Message, frozen=True):

@@ -12,6 +12,12 @@ from joulefed.coordinator.api.gateway.link_pacing import (
     ModelTransfer,
     has_queued_packets,
 )
+from joulefed.coordinator.api.gateway.link_rate import (
+    INITIAL_BYTES_PER_S,
+    PROBE_INTERVAL_S,
+    QueueProbe,
+    RateController,
+)
 from tests.support.waiting import wait_until
 
 
@@ -46,6 +52,63 @@ async def test_gateway_with_many_transfers_does_not_delay_another(link):
     link.sent |= {1, 5}
     await wait_until(lambda: len(link.started) > MAX_QUEUED_COUNT)
     assert link.started[MAX_QUEUED_COUNT:] == [MAX_QUEUED_COUNT, "b"]
+
+
+async def test_newest_step_precedes_earlier_copies(link):
+    for name, is_urgent in (("copy", False), ("step", True)):
+        link.pacer.add_transfer(name, ModelTransfer(partial(link.started.append, name), bool, 0.0, is_urgent))
+    link.sent |= set(range(100))
+    await wait_until(lambda: len(link.started) == 102)
+    assert link.started[-1] == "copy"
+
+
+async def test_transfers_keep_to_the_rate_once_a_peer_has_answered(monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: time_s)
+    monkeypatch.setattr(link_pacing, "time", clock)
+    pacer, started, time_s = LinkPacer(), [], 1.0
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        await pacer._probe.measure_base_delays([server.getsockname()])
+    for index in range(30):
+        pacer.add_transfer("a", ModelTransfer(partial(started.append, index), bool, INITIAL_BYTES_PER_S))
+    assert started == [0]
+    time_s = 2.0
+    await wait_until(lambda: len(started) > 1)
+    assert started == [0, 1]
+
+
+async def test_probe_ignores_a_peer_that_is_down():
+    probe = QueueProbe()
+    with socket.create_server(("127.0.0.1", 0)) as first:
+        with socket.create_server(("127.0.0.1", 0)) as second:
+            peers = [second.getsockname(), first.getsockname()]
+            await probe.measure_base_delays(peers)
+        assert await probe.measure_queue_delay() >= 0
+    assert await probe.measure_queue_delay() is None
+    await probe.measure_base_delays(peers)
+    assert not probe.has_peers
+
+
+@pytest.mark.parametrize("buffer_s", [0.02, 0.5])
+@pytest.mark.parametrize("lag_count", [0, 4])
+@pytest.mark.parametrize(("link_mbps", "process_count"), [(100, 1), (1000, 4), (1000, 16), (10_000, 4)])
+def test_processes_fill_a_shared_link_without_overflowing_it(link_mbps, process_count, lag_count, buffer_s):
+    """A fluid model, in which half of each reply follows `lag_count` probes later, as in TCP's slow start."""
+    controllers = [RateController() for _ in range(process_count)]
+    loads, unlimited_delays_s, delay_s = [0.0] * lag_count, [], 0.0
+    for _ in range(240):
+        loads.append(sum(8 * controller.bytes_per_s for controller in controllers) / (1e6 * link_mbps))
+        unlimited_delays_s.append(delay_s + PROBE_INTERVAL_S * ((loads[-1] + loads[-1 - lag_count]) / 2 - 1))
+        delay_s = min(max(unlimited_delays_s[-1], 0.0), buffer_s)
+        for controller in controllers:
+            controller.record_delay(delay_s, is_rate_limited=True, min_bytes_per_s=500e3)
+    assert 0.9 < sum(loads[-80:]) / 80 < 1.02
+    assert max(unlimited_delays_s[-80:]) < 0.02
+
+
+def test_rate_does_not_grow_while_it_delays_nothing():
+    controller = RateController()
+    controller.record_delay(0.0, is_rate_limited=False, min_bytes_per_s=1.0)
+    assert controller.bytes_per_s == INITIAL_BYTES_PER_S
 
 
 async def test_gateway_that_reads_nothing_does_not_occupy_the_queue():

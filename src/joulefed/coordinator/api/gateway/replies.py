@@ -10,10 +10,13 @@ from joulefed.learning.blocks import Blocks, Values
 from joulefed.learning.steps import StepParts
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.messages import ModelBlocks, Reply
+from joulefed.runtime.frames import HEADER_BYTES
 from joulefed.runtime.http import split_chunks
+from joulefed.runtime.tls_server import RECORD_BYTES
 
 # A gateway on a slow link leaves up to two chunks unsent, which thousands of connections multiply.
 CHUNK_BYTES = 2**15
+FIRST_CHUNK_BYTES = RECORD_BYTES - HEADER_BYTES  # With its frame's header, it fills one TLS record.
 
 _EMPTY_BINARY = encode_message(b"")
 _BIN_32_MARKER = b"\xc6"  # MessagePack: a 32-bit length and that many bytes follow.
@@ -60,16 +63,17 @@ class ModelSelection:
 
 @dataclass(frozen=True)
 class StepSelection:
-    """A `ModelBlocks` reply with steps. A slice is compressed only when its transfer starts."""
+    """A `ModelBlocks` reply with steps. It is encoded when its first transfer starts."""
 
     version: int
     steps: list[StepParts]
     blocks: Blocks
     version_id: int
+    reached_id: int = 0
 
     @property
     def is_urgent(self) -> bool:
-        return len(self.steps) <= 1
+        return len(self.steps) <= 1 and not self.reached_id
 
     @cached_property
     def estimated_bytes(self) -> float:
@@ -77,15 +81,19 @@ class StepSelection:
 
     @property
     def size_bytes(self) -> int:
-        return len(self._message)
+        return sum(map(len, self._chunks))
 
     def encode_chunks(self, prefix: bytes = b"") -> Iterator[bytes | memoryview]:
-        return split_chunks(prefix + self._message, CHUNK_BYTES)
+        return iter((prefix + self._chunks[0], *self._chunks[1:]))
 
     @cached_property
-    def _message(self) -> bytes:
+    def _chunks(self) -> list[bytes]:
+        """A transport keeps `bytes` without a copy, so thousands of connections can share these."""
         steps = tuple(step for parts in self.steps for step in parts.select_steps(self.blocks))
-        return encode_message(ModelBlocks(self.version, b"", self.version_id, len(self.blocks), steps))
+        reply = ModelBlocks(self.version, b"", self.version_id, len(self.blocks), steps, self.reached_id)
+        message = encode_message(reply)
+        remainder = memoryview(message)[FIRST_CHUNK_BYTES:]
+        return [message[:FIRST_CHUNK_BYTES], *map(bytes, split_chunks(remainder, CHUNK_BYTES))]
 
 
 ModelReply = ModelSelection | StepSelection
