@@ -36,6 +36,7 @@ from load.scenario_rounds import (
     describe_settings,
     list_durations,
     measure_scenario,
+    prepare_model,
 )
 from load.shards import ShardedPool, connect_shards
 from load.testbed import connect_testbed, write_remote_bundles
@@ -55,15 +56,15 @@ def write_cluster_directory(options: argparse.Namespace) -> dict[str, str]:
     replicas = tuple(
         parse_replica_address(text, f"replica-{number}") for number, text in enumerate(options.addresses, 1)
     )
-    with translate_errors(ValueError, "--replica"):
+    with prepare_model(scenario) as model, translate_errors(ValueError, "--replica"):
         specification = ClusterSpecification(
             partition_count=options.partitions
             or choose_partition_count(scenario.sensor_count, len(replicas)),
             replicas=replicas,
             round=scenario.build_round_settings(options.policy),
-            model=scenario.model,
+            model=model,
         )
-    paths = write_remote_bundles(options.directory, specification)
+        paths = write_remote_bundles(options.directory, specification)
     (options.directory / ARGUMENTS_FILE_NAME).write_text(json.dumps(sys.argv[1:]))
     return paths
 

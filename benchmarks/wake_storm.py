@@ -12,7 +12,13 @@ from pathlib import Path
 from joulefed.deployment.specification import choose_partition_count
 from joulefed.errors import InputError
 from load.command_line import run_benchmark
-from load.scenario_rounds import add_scenario_options, build_scenario, describe_settings, measure_scenario
+from load.scenario_rounds import (
+    add_scenario_options,
+    build_scenario,
+    describe_settings,
+    measure_scenario,
+    prepare_model,
+)
 from load.testbed import add_testbed_options, start_testbed
 
 
@@ -28,15 +34,16 @@ async def measure_wake_storm(options: argparse.Namespace) -> dict:
     scenario = build_scenario(options)
     settings = scenario.build_round_settings(options.policy)
     partition_count = options.partitions or choose_partition_count(scenario.sensor_count, options.replicas)
-    async with start_testbed(options, settings, scenario.model, partition_count) as testbed:
-        rounds = await measure_scenario(testbed, scenario, options, options.profile_dir)
-        return {
-            **describe_settings(scenario, settings),
-            "partition_count": partition_count,
-            "earlier_rounds": rounds[:-1],
-            **rounds[-1],
-            "audit": None if options.skip_audit else await testbed.run_audit(),
-        }
+    with prepare_model(scenario) as model:
+        async with start_testbed(options, settings, model, partition_count) as testbed:
+            rounds = await measure_scenario(testbed, scenario, options, options.profile_dir)
+            return {
+                **describe_settings(scenario, settings),
+                "partition_count": partition_count,
+                "earlier_rounds": rounds[:-1],
+                **rounds[-1],
+                "audit": None if options.skip_audit else await testbed.run_audit(),
+            }
 
 
 if __name__ == "__main__":

@@ -8,6 +8,7 @@ these steps took.
 
 import asyncio
 import bisect
+import tempfile
 import time
 from collections.abc import Sequence
 from functools import cache
@@ -17,12 +18,15 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from joulefed.gateway.backhaul.sealing import SealTerms
 from joulefed.learning.aggregation import Update
-from joulefed.protocol.messages import Batch, Member, RoundStatus
+from joulefed.learning.tensors import get_table
+from joulefed.protocol.messages import Batch, Member, ModelTerms, RoundStatus
 from joulefed.protocol.settings import ModelLayout
 from load.farm_round import StormGateway
 from load.shared_versions import SharedDownload, get_shared_versions
 from load.updates import NormalUpdates, UpdateSource
+from tests.support.sealing import create_parts, create_sealer
 
 STATISTICS_PATH = Path(__file__).with_name("update_statistics.npz")  # From `update_statistics.py`.
 MEMBER_COUNTS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32)  # A batch has the payload of the next lower count.
@@ -49,11 +53,18 @@ def draw_network_update(random: np.random.Generator, layout: ModelLayout) -> np.
 
 
 class NetworkUpdates(UpdateSource):
-    """Updates like those of the example network. Within a batch, they differ only in weight."""
+    """Updates like the example network's, which the gateway's own sealer noises and codes by default."""
+
+    quorum = 1  # It sets the noise.
 
     def build_batch(self, status: RoundStatus, sensors: list[int], precision_bits: int) -> Batch:
         self._delta = draw_network_update(self._random, self._layout)
-        return super().build_batch(status, sensors, precision_bits)
+        parts = create_parts([self.create_update(self.slices[sensor]) for sensor in sensors])
+        table = get_table(self._layout)
+        model = ModelTerms(quorum=self.quorum)
+        terms = SealTerms(status.round_id, status.version, precision_bits, status.clip_norm, table, model)
+        with tempfile.TemporaryDirectory() as directory:
+            return create_sealer(Path(directory)).seal_batch(parts, terms)
 
     def create_update(self, blocks: np.ndarray) -> Update:
         return Update(blocks, self._delta, float(self._random.integers(1, 50)))
@@ -145,6 +156,7 @@ class SharingGateway(StormGateway):
         await super().fetch_first_version()
 
     async def prepare_round(self) -> None:
+        NetworkUpdates.quorum = self.farm.scenario.build_round_settings().quorum
         self.updates.pool.prepare_payloads(self._round_id, self.status, self.precision_bits)
         await super().prepare_round()
 

@@ -22,7 +22,7 @@ from tests.support.scripted_gateway import ScriptedGateway
 
 REPLY_TIMEOUT_S = 60.0  # For requests that are not retried.
 # Gateways connect before the measurement. The limit is per generator process.
-_connection_slots = asyncio.Semaphore(128)
+_connection_slots = asyncio.Semaphore(256)
 
 
 def get_preferred_owner_url(config: ClientConfig, farm_id: str) -> str:

@@ -3,15 +3,19 @@
 import argparse
 import asyncio
 import multiprocessing
+import tempfile
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
 from joulefed.deployment.specification import choose_batch_interval
 from joulefed.errors import InputError
 from joulefed.protocol.outcomes import PolicyName
-from joulefed.protocol.settings import RoundSettings
+from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.simulation.experiment import run_policy
 from joulefed.simulation.world.model import World
 from joulefed.simulation.world.scenario import EventKind, Scenario
@@ -66,6 +70,19 @@ def build_scenario(options: argparse.Namespace) -> Scenario:
         precision_bits=4 if options.incompressible else scenario.round.precision_bits,
     )
     return replace(scenario, round_count=options.rounds, round=table)
+
+
+@contextmanager
+def prepare_model(scenario: Scenario) -> Iterator[ModelSettings]:
+    """Yield the cluster's model. A dense one has a user's trainer, since the built-in one takes no noise."""
+    if not is_dense(scenario) or scenario.model.trainer != ModelSettings().trainer:
+        yield scenario.model
+        return
+    with tempfile.TemporaryDirectory(prefix="joulefed-benchmark-") as directory:
+        path = Path(directory, "initial-weights.npz")
+        random = np.random.default_rng(scenario.seed)
+        np.savez(path, weights=0.05 * random.standard_normal(scenario.model.parameter_count, np.float32))
+        yield replace(scenario.model, trainer="disease_network:NetworkTrainer", initial_weights=str(path))
 
 
 def choose_gateway_kind(scenario: Scenario, options: argparse.Namespace) -> GatewayKind:

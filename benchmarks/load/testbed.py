@@ -145,8 +145,8 @@ class Testbed:
         _, base = await self.operator.fetch_model(summary.version - 1)
         _, published = await self.operator.fetch_model(summary.version)
         acknowledged = await self.generators.call_actors(GeneratedGateway.take_saved_sums)
-        settings = (await self.operator.get_status(include_replicas=False)).settings
-        checked_fraction = verify_version(base, published, acknowledged, summary, settings.precision_bits)
+        status = await self.operator.get_status(include_replicas=False)
+        checked_fraction = verify_version(base, published, acknowledged, summary, status)
         if checked_fraction < 0.9:
             report_progress(
                 f"farm limits leave {1 - checked_fraction:.0%} of the blocks for the audit to check"

@@ -16,10 +16,10 @@ from joulefed.learning.disease import create_trainer
 from joulefed.learning.farm_weights import PartitionAccumulator, PartitionSums, compute_farm_scales
 from joulefed.learning.series import Observations, Readings, decode_readings
 from joulefed.learning.steps import compute_version
-from joulefed.learning.tensors import get_table
+from joulefed.learning.tensors import get_model_table
 from joulefed.planner.quorum import compute_farm_fraction
 from joulefed.protocol.messages import Batch, RoundStatus
-from joulefed.protocol.operator import RoundSummary
+from joulefed.protocol.operator import ClusterStatus, RoundSummary
 from joulefed.protocol.settings import ModelLayout
 from joulefed.simulation.dataset import Dataset
 
@@ -118,15 +118,15 @@ def verify_version(
     published: np.ndarray,
     acknowledged: Sequence[PartitionSums | None],
     summary: RoundSummary,
-    precision_bits: int,
+    status: ClusterStatus,
 ) -> float:
     """Raise JoulefedError unless `published` is `base` plus the coded weighted mean of `acknowledged`.
 
     Return the fraction of the blocks that were checked. Only the audit checks a block in which a farm exceeds
     its share of the weight.
     """
-    layout = ModelLayout(*base.shape)
-    total = Accumulator(layout)
+    precision_bits = status.settings.precision_bits
+    total = Accumulator(status.model.layout)
     parts = list(filter(None, acknowledged))
     is_checked = np.ones(len(base), bool)
     part_scales = compute_farm_scales(
@@ -136,7 +136,7 @@ def verify_version(
         total.merge(part.accumulator)
         for farm_scales in scales.values():
             is_checked[list(farm_scales) if isinstance(farm_scales, dict) else slice(None)] = False
-    expected = compute_version(base, total, get_table(layout), precision_bits, summary.round_id)
+    expected = compute_version(base, total, get_model_table(status.model), precision_bits, summary.round_id)
     errors = np.abs(published - expected)[is_checked]
     tolerance = 1e-6 * max(np.abs(published).max(), np.abs(base).max())
     # Another order of summation can move a value across a rounding threshold, about once in 10 million.
