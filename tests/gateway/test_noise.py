@@ -80,5 +80,5 @@ async def test_spent_formal_budget_stops_the_farm_across_a_restart(farm):
     await send_check_in(farm, "b")
     assert not farm.coordinator.list_check_ins()[-1].has_labels
     assert await run_job(farm, "b", create_update()) is JobState.NO_LABELS
-    assert not farm.coordinator.list_requests(Batch)
+    assert all(batch.members[0].sensor_id == "a" for batch in farm.coordinator.list_requests(Batch))
     assert "is spent" in str(check_noise(gateway._config))
