@@ -23,10 +23,10 @@ from joulefed.protocol.settings import ModelLayout, compute_max_noise_std
 from joulefed.protocol.tensors import STATISTIC_KINDS, TensorKind
 
 # journal/update-noise.md has the measurements behind these constants.
-DEFAULT_SIGNAL_RATIO = 1.2  # Of all batches of BUDGET_ROUND_COUNT rounds together.
+DEFAULT_SIGNAL_RATIO = 3.5  # Of all batches of BUDGET_ROUND_COUNT rounds together.
 MIN_SIGNAL_RATIO = 0.1
 FULL_DAY_COUNT = 32
-DAY_EXPONENT = 1 / 8  # Updates of n days get (n / FULL_DAY_COUNT) ** DAY_EXPONENT of that ratio.
+DAY_EXPONENT = 1 / 3  # Updates of n days get (n / FULL_DAY_COUNT) ** DAY_EXPONENT of that ratio.
 MIN_DAY_COUNT = 3  # With fewer, a job's signal is not worth its energy and its noise.
 BUDGET_ROUND_COUNT = 672
 REFILL_INTERVAL_S = 900.0  # A pause refills the budget like one round per interval.
