@@ -44,8 +44,8 @@ _ZONE_HINT = re.compile(
 )
 _TIME_WORD = re.compile(
     r"(?<![a-z])(?:times?|timestamps?|timing|clocks?|o'clock|hours? (?:east|west|from|off|fast|slow)"
-    r"|\w*zeit(?:en|zone|angaben|stempel)?|heures?|horaires?|fuseau|horas?|hor[aá]rios?|[fh]uso|ora|orario"
-    r"|\w*tijd(?:en|zone)?|\w*tids?zone?|tid|czas\w*|время|пояс)(?![a-z])|时区|时间|時区|時區|時間|標準時|タイムゾーン",
+    r"|[a-z]{0,20}zeit(?:en|zone|angaben|stempel)?|heures?|horaires?|fuseau|horas?|hor[aá]rios?|[fh]uso|ora|orario"
+    r"|[a-z]{0,20}tijd(?:en|zone)?|[a-z]{0,20}tids?zone?|tid|czas\w*|время|пояс)(?![a-z])|时区|时间|時区|時區|時間|標準時|タイムゾーン",
     re.IGNORECASE,
 )
 # Phrases with a time word that name no other zone than the local one.
