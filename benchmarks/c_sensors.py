@@ -40,9 +40,12 @@ async def wait_for_round(fleet, round_id):
 
 
 async def restart_gateways(fleet):
+    min_job_count = 1 + len(fleet.sensors) // 25
     for farm_id, round_id in zip(FARM_IDS, RESTART_ROUND_IDS, strict=True):
         await wait_for_round(fleet, round_id)
-        await fleet.wait_until(lambda farm_id=farm_id: fleet.count_running_jobs(farm_id, "g1") >= 2)
+        await fleet.wait_until(
+            lambda farm_id=farm_id: fleet.count_running_jobs(farm_id, "g1") >= min_job_count
+        )
         job_count = fleet.count_running_jobs(farm_id, "g1")
         fleet.gateways[farm_id, "g1"].restart()
         print(f"Round {round_id}: killed gateway g1 of {farm_id} during {job_count} jobs", flush=True)
@@ -55,7 +58,7 @@ def print_jobs(fleet, specifications):
         sensor = fleet.sensors[item.sensor_id]
         saved_modes = list(list_saved_jobs(sensor).values())
         row = counts[item.target, item.mode.name.lower()]
-        row.update(sensors=1, with_saved_job=bool(saved_modes))
+        row.update(sensors=1, with_saved_job=int(bool(saved_modes)))
         row.update(f"saved_{mode.name.lower()}" for mode in saved_modes)
         for name, fields in sensor.read_events():
             if name == "job_ended":

@@ -29,7 +29,8 @@ async def test_examples_train_and_offload_despite_loss_and_a_restart_within_thei
 
         await fleet.wait_until(lambda: fleet.count_running_jobs("farm", "g1"))
         fleet.gateways["farm", "g1"].restart()
-        await fleet.wait_until(lambda: all(has_saved_job(item, 1) for item in SPECIFICATIONS))
+        restart_round_id = (await fleet.operator.get_status(include_replicas=False)).round_id
+        await fleet.wait_until(lambda: all(has_saved_job(item, restart_round_id) for item in SPECIFICATIONS))
         report = await fleet.run_audit()
 
     assert report.violations == [] and report.update_count >= len(SPECIFICATIONS)

@@ -135,7 +135,7 @@ class CFleet:
             await self.wait_until(
                 lambda: all(self._has_event(sensor, "checked_in") for sensor in self.sensors.values())
             )
-            await self.operator.resume(0.0)
+            await self.operator.resume()
             self._stack = stack.pop_all()
         return self
 

@@ -92,7 +92,7 @@ def create_c_sensor(directory, command, sensor_id, secret, ports, **options):
 def measure_footprint(stack_bytes):
     """Return the Cortex-M4 example's bytes of flash and of RAM, each by part, from its linker map.
 
-    The part "other" is all that the linker adds. RAM also has `stack_bytes`, and not the stack's reservation.
+    The part "linker" is padding, less merged strings. RAM has `stack_bytes`, not the reserved stack.
     """
     directory = BUILD_DIRECTORY / "cortex-m4"
     listing = subprocess.check_output(["arm-none-eabi-size", "-A", directory / "sensor"], text=True)
@@ -109,6 +109,6 @@ def measure_footprint(stack_bytes):
             flash[part] += int(size, 16)
         if section.startswith((".data", ".bss")):
             ram[part] += int(size, 16)
-    flash["other"] = text_bytes + data_bytes - flash.total()
-    ram["other"] = data_bytes + bss_bytes - sizes[".stack"] + stack_bytes - ram.total()
+    flash["linker"] = text_bytes + data_bytes - flash.total()
+    ram["linker"] = data_bytes + bss_bytes - sizes[".stack"] + stack_bytes - ram.total()
     return flash, ram
