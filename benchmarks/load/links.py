@@ -86,6 +86,15 @@ def _configure_router(router: str, namespace: str, number: int) -> None:
     _run_commands(*(f"ip netns exec {router} {command}" for command in commands))
 
 
+def set_link_rate(name: str, rate_mbps: float) -> None:
+    """Change the rate of a link that has no router."""
+    queue = f"root tbf rate {rate_mbps}mbit {QUEUE_OPTIONS}"
+    _run_commands(
+        f"tc qdisc change dev {name} {queue}",
+        f"tc -netns {_get_namespace(name)} qdisc change dev eth0 {queue}",
+    )
+
+
 @contextmanager
 def drop_generator_packets(name: str, host: str) -> Iterator[None]:
     """Silently drop the packets between the generator and the replica behind the link `name`."""

@@ -161,6 +161,14 @@ class AbandonReason(StrEnum):
     TOO_MANY_LOST = "too_many_lost"  # Enough jobs were assigned, but too few updates arrived in time.
 
 
+class Stall(Result, frozen=True, kw_only=True):
+    """For how long, in all, a replica was late in serving a partition that it owned."""
+
+    partition: int
+    replica: str
+    duration_s: float
+
+
 class RoundSummary(Result, frozen=True, kw_only=True):
     """An ended round. Delays count from its opening."""
 
@@ -183,6 +191,7 @@ class RoundSummary(Result, frozen=True, kw_only=True):
     has_cleared_blocks: bool = False  # Only block 0 of `source_version` was republished.
     farm_count: int = 0  # The farms that had connected, which sets each one's largest share of the weight.
     quality: Quality | None = None  # As known when the round opened.
+    stalls: tuple[Stall, ...] = ()  # Until the close.
     validation: VersionScore | None = None  # Of a published `version`. Later records store it.
 
 

@@ -188,6 +188,15 @@ class Floors(NamedTuple):
     receipts: int = 0
 
 
+class StallTotals(msgspec.Struct, frozen=True, array_like=True):
+    """See `state/stalls.py`."""
+
+    round_id: int = 0
+    writer: str | None = None  # Of the head, at `written_at_s`. A takeover alone changes neither.
+    written_at_s: float = -math.inf
+    durations_s: dict[str, float] = {}  # By replica.
+
+
 class Head(Stored, frozen=True, kw_only=True):
     """The value of `partition/<p>`."""
 
@@ -200,6 +209,7 @@ class Head(Stored, frozen=True, kw_only=True):
     # Until release 0.4.0, every tier had the floor in `position`.
     payload_round_id: int = 0
     decision_round_id: int = 0
+    stalls: StallTotals = StallTotals()
 
     def get_floors(self) -> Floors:
         decision_round_id = max(self.decision_round_id, self.position.retained_round_id)

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 
 from msgspec.structs import replace
 
@@ -14,6 +14,7 @@ from joulefed.coordinator.log.records import (
     Floors,
     Head,
     LogPosition,
+    StallTotals,
     Stored,
     View,
     encode_stored,
@@ -29,6 +30,7 @@ from joulefed.coordinator.state.retention import (
     compute_quotas,
     measure_retained_bytes,
 )
+from joulefed.coordinator.state.stalls import MIN_REFRESH_INTERVAL_S, REFRESH_INTERVAL_S, extend_stall_totals
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.runtime.limits import trim_heap
@@ -39,9 +41,7 @@ from joulefed.storage.replication import ReplicatedBlobStore
 
 # The head has a forecast, with which the leader and the other partitions plan. A commit swaps it before the
 # segment is applied, and peers take an old one for a stall, so the head is also rewritten without a commit.
-REFRESH_DELAY_S = 1.0  # After a commit, on the cluster clock.
-REFRESH_INTERVAL_S = 3.0  # From then on, while the round is open.
-MIN_REFRESH_INTERVAL_S = 0.5  # In real seconds.
+REFRESH_DELAY_S = 1.0  # After a commit, on the cluster clock. REFRESH_INTERVAL_S applies from then on.
 QUOTA_CHECK_INTERVAL_S = 1.0  # Between checkpoints, when only payloads expire.
 
 
@@ -80,6 +80,8 @@ class LogWriter:
         self.partition = partition
         self.stager = BatchStager(partition, blobs)
         self.swapped_at_s = time.monotonic()
+        # Returns the monotonic time at which the oldest unanswered request was due.
+        self.get_reply_due_time: Callable[[], float] = lambda: math.inf
 
     @property
     def refresh_due_s(self) -> float:
@@ -188,6 +190,14 @@ class LogWriter:
                 return write.result()
             await self.refresh_head()
 
+    def _count_stalls(self) -> StallTotals:
+        view = self._tracker.view
+        now_s = self._tracker.clock.get_time()
+        time_scale = self._config.time_scale
+        overdue_since_s = now_s - (time.monotonic() - self.get_reply_due_time()) * time_scale
+        totals = view.heads[self.partition.index].stalls
+        return extend_stall_totals(totals, view.round, self._config.name, now_s, time_scale, overdue_since_s)
+
     async def _advance_head(
         self,
         position: LogPosition,
@@ -206,6 +216,7 @@ class LogWriter:
             log_size_bytes=self._log_size_bytes,
             payload_round_id=floors.payloads,
             decision_round_id=floors.decisions,
+            stalls=self._count_stalls(),
         )
         expected = {self._key: self._head_revision}
         if view is not None:

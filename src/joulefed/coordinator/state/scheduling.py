@@ -60,16 +60,16 @@ class CommitPacer:
     """
 
     def __init__(self, interval_s: float, partition_count: int, origin_s: float = 0.0) -> None:
-        self._interval_s = max(interval_s, partition_count / MAX_CLUSTER_COMMITS_PER_S)
+        self.interval_s = max(interval_s, partition_count / MAX_CLUSTER_COMMITS_PER_S)
         self._burst_count = max(BURST_COMMIT_COUNT // partition_count, 2)
         self._origin_s = origin_s
         self._next_token_at_s = -math.inf
         self.due_at_s = -math.inf
 
     def record_commit(self, time_s: float) -> None:
-        newest_token_at_s = time_s - (time_s - self._origin_s) % self._interval_s
-        oldest_token_at_s = newest_token_at_s - (self._burst_count - 1) * self._interval_s
-        self._next_token_at_s = max(self._next_token_at_s, oldest_token_at_s) + self._interval_s
+        newest_token_at_s = time_s - (time_s - self._origin_s) % self.interval_s
+        oldest_token_at_s = newest_token_at_s - (self._burst_count - 1) * self.interval_s
+        self._next_token_at_s = max(self._next_token_at_s, oldest_token_at_s) + self.interval_s
         self.due_at_s = max(self._next_token_at_s, time_s + MIN_COMMIT_INTERVAL_S)
 
 

@@ -8,6 +8,7 @@ import structlog
 from joulefed.coordinator.log.publishing import Publisher
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View
 from joulefed.coordinator.state import rounds, validation
+from joulefed.coordinator.state.stalls import list_stalls
 from joulefed.coordinator.worker.quality_monitor import QualityMonitor
 from joulefed.coordinator.worker.sums_collector import SumsCollector
 from joulefed.coordinator.worker.views import ViewTracker
@@ -97,7 +98,9 @@ class Leader:
     async def _end_round(self, view: View) -> None:
         model = await self._store_version(view) if rounds.has_quorum(view) else view.round.model
         summary = rounds.summarize_round(view, self._tracker.clock.get_time())
-        summary = msgspec.structs.replace(summary, quality=self._monitor.quality)
+        summary = msgspec.structs.replace(
+            summary, stalls=list_stalls(view, self._tracker.clock.time_scale), quality=self._monitor.quality
+        )
         if await self._publisher.commit_outcome(view, view.round, summary, model, view.get_update_segments()):
             logger.info("round_ended", **msgspec.to_builtins(summary))
 

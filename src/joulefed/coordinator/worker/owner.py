@@ -29,6 +29,7 @@ from joulefed.coordinator.state.batches import BatchCheck, check_batches, needs_
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.scheduling import Action, CommitPacer, OwnerState, QueueLoad, Wait
 from joulefed.coordinator.state.segments import build_registration, propose_segment
+from joulefed.coordinator.state.stalls import TOLERANCE_S
 from joulefed.coordinator.worker.queueing import (
     MAX_WAIT_FOR_CHECK_INS_S,
     CompactRequest,
@@ -78,6 +79,7 @@ class PartitionOwner:
             interval_s / config.time_scale, config.partition_count, tracker.created_at_s
         )
         self._step_started_at_s = math.inf
+        self._taken_queued_at_s = math.inf  # Of the oldest request in the commit that is in flight.
         self._missing_update_count = math.inf
         self._restored_key_ids = restored_key_ids
 
@@ -139,14 +141,20 @@ class PartitionOwner:
 
     async def run_commits(self) -> None:
         """Run until `OwnershipLostError` or `UnavailableError`."""
+        self.log.get_reply_due_time = self._get_reply_due_time
         head_keys = map(get_head_key, range(len(self._tracker.view.heads)))
         with self._tracker.subscribe_event(self._wakeup, ROUND_KEY, CONTROL_KEY, *head_keys):
             while True:
                 self.log.check_ownership()
                 self._step_started_at_s = time.monotonic()
+                self._taken_queued_at_s = math.inf
                 self._update_summer()
                 with suppress(ViewChangedError):
                     await self._run_step(self._tracker.view)
+
+    def _get_reply_due_time(self) -> float:
+        queued_at_s = min(self._queue.oldest_queued_at_s, self._taken_queued_at_s)
+        return queued_at_s + self._pacer.interval_s + TOLERANCE_S
 
     def _update_summer(self, newest_batches: CheckedBatches | None = None) -> None:
         """Sum the segments that are new to the summer: after a takeover, all those of the round."""
@@ -223,6 +231,7 @@ class PartitionOwner:
         started_at_s = time.monotonic()
         if not self._is_commit_urgent():
             self._pacer.record_commit(started_at_s)
+        self._taken_queued_at_s = self._queue.oldest_queued_at_s
         taken = []
         # A backlog of reports must not delay the batches that may complete the quorum.
         for queued in self._queue.take_requests(self._queue.update_count >= self._missing_update_count):
