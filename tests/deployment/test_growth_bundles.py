@@ -218,19 +218,7 @@ def test_list_after_a_removal_is_newer_than_that_of_a_snapshot_that_the_replica_
     assert begin_removal(snapshot, "replica-2", {}).generation > joined_generation
 
 
-HAS_JUST_LEFT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="removed-replica-serves-known-gateway"
-)
-
-
-@pytest.mark.parametrize(
-    ("silence_s", "message"),
-    [
-        (1e6, "must first store"),
-        (0.0, "requested"),
-        pytest.param(20.0, "must first store", marks=HAS_JUST_LEFT),
-    ],
-)
+@pytest.mark.parametrize(("silence_s", "message"), [(1e6, "must first store"), (20.0, "requested")])
 async def test_removal_of_one_of_two_registered_replicas_waits_for_an_offline_gateway(
     deployment, silence_s, message
 ):

@@ -112,8 +112,7 @@ async def test_pilot_grows_only_once_no_gateway_would_trust_its_snapshot(tmp_pat
         config = load_client_config(machines.copy_bundle("clients/operator/client.toml"))
         operator = await stack.enter_async_context(OperatorClient(config, TIMEOUT_S))
 
-        await machines.run_command("gateway", "enroll", "--farm=farm", "--gateway=g")
-        gateway_config = load_client_config(machines.copy_bundle("gateways/farm/g/gateway.toml"))
+        gateway_config = await enroll_gateway(machines)
         gateway = await stack.enter_async_context(GatewayClient(gateway_config, "farm"))
         number = (await gateway.send_request(CONNECT)).connection_number
         await gateway.send_request(Declare(number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED))
@@ -146,6 +145,44 @@ async def test_pilot_grows_only_once_no_gateway_would_trust_its_snapshot(tmp_pat
                 await asyncio.sleep(0.1)
         machines.start_replica("replica-2")
         await operator.get_status()
+
+
+async def test_pilot_with_a_gap_in_its_clock_admits_a_replica_only_once_the_other_answers(tmp_path):
+    """It cannot tell this from a snapshot, since which replica-2 was removed and replica-3 has joined."""
+
+    async def wait_for_replicas(condition):
+        async with asyncio.timeout(TIMEOUT_S):
+            while not condition(replicas := await operator.get_replicas()):
+                await asyncio.sleep(0.2)
+        return replicas
+
+    async with contextlib.AsyncExitStack() as stack:
+        machines = Machines(tmp_path, stack)
+        await machines.start_pilot("--sensors=4", f"--parameter-count={MODEL.parameter_count}")
+        config = load_client_config(machines.copy_bundle("clients/operator/client.toml"))
+        operator = await stack.enter_async_context(OperatorClient(config, TIMEOUT_S))
+        for _ in range(2):
+            await machines.run_command("replica", "add", machines._reserve_address())
+        (
+            machines.get_data_directory("replica-1") / "unconfirmed-growth"
+        ).touch()  # As a jump of its clock does.
+        machines.start_replica("replica-2")
+        await wait_for_replicas(lambda replicas: replicas[0].detail.endswith("start or remove replica-3"))
+        replicas = await wait_for_replicas(lambda replicas: replicas[1].state == "waiting")
+        assert [replica.member_state for replica in replicas] == ["active", "registered", "registered"]
+
+        machines.start_replica("replica-3")
+        replicas = await wait_for_replicas(
+            lambda replicas: all(item.member_state == "active" for item in replicas)
+        )
+        assert "gap" not in replicas[0].detail
+        async with GatewayClient(await enroll_gateway(machines), "farm") as gateway:
+            assert isinstance(await gateway.send_request(CONNECT), Connected)
+
+
+async def enroll_gateway(machines):
+    await machines.run_command("gateway", "enroll", "--farm=farm", "--gateway=g")
+    return load_client_config(machines.copy_bundle("gateways/farm/g/gateway.toml"))
 
 
 async def test_restarted_pilot_admits_a_new_gateway_only_after_a_witness(tmp_path):

@@ -38,8 +38,8 @@ def record_confirmation(config: ReplicaConfig) -> None:
     shutil.rmtree(config.data_directory / GATEWAY_MARKERS_NAME, ignore_errors=True)
 
 
-def compute_clock_offset(unix_time_s: int) -> float:
-    """Return how far the time that a gateway has just stated is ahead of this machine's."""
+def compute_clock_offset(unix_time_s: float) -> float:
+    """Return how far the time that a gateway or a peer has just stated is ahead of this machine's."""
     return unix_time_s - time.time()
 
 
@@ -106,10 +106,12 @@ class ClockGapDetector:
 
     def is_gateway_blocked(self, serial: str) -> bool:
         """Return whether the registered replicas must join first: no client can tell that they have."""
+        return self.has_gap_in_growth() or (self._is_growing and serial in self._blocked_serials)
+
+    def has_gap_in_growth(self) -> bool:
+        """Return whether the clock has jumped since the present growth began."""
         self._check_clock()
-        return self._is_growing and (
-            serial in self._blocked_serials or self._has_marker(self._growth_marker_path)
-        )
+        return self._is_growing and self._has_marker(self._growth_marker_path)
 
     def is_unconfirmed(self) -> bool:
         self._check_clock()

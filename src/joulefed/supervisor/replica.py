@@ -46,7 +46,7 @@ async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin
         detector = stack.enter_context(_monitor_clock(config))
         has_current_members = False
         while not uses_etcd(config):
-            async with _serve_api(pilot := SqliteGateDriver(config, workers)):
+            async with _serve_api(pilot := SqliteGateDriver(config, workers), detector):
                 pilot.has_current_members = has_current_members
                 detector.get_membership = lambda: pilot.membership
                 await wait_for_first(
@@ -60,7 +60,8 @@ async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin
                 break
             has_current_members = pilot.has_current_members
             await convert_to_etcd(config, member)
-        async with _serve_api(driver := EtcdGateDriver(config, config_path, workers, member)) as changes:
+        driver = EtcdGateDriver(config, config_path, workers, member)
+        async with _serve_api(driver, detector) as changes:
             driver.has_current_members = has_current_members
             detector.get_membership = lambda: driver.membership
             await wait_for_first(driver.run_until_stopped(stop_requested), changes.run_steps())
@@ -80,9 +81,9 @@ def _monitor_clock(config: ReplicaConfig) -> Iterator[ClockGapDetector]:
 
 
 @asynccontextmanager
-async def _serve_api(driver: GateDriver) -> AsyncIterator[MemberChanges]:
+async def _serve_api(driver: GateDriver, detector: ClockGapDetector) -> AsyncIterator[MemberChanges]:
     api, host, port = GateApi(driver), driver.config.bind_host, driver.config.address.port
-    application, changes = api.build_application(), MemberChanges(driver, api)
+    application, changes = api.build_application(), MemberChanges(driver, api, detector)
     application.add_routes(changes.get_routes())
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
     await runner.setup()

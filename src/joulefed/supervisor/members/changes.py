@@ -27,21 +27,25 @@ from joulefed.protocol.membership import Membership, ReplicaAddress
 from joulefed.protocol.operator import NewReplica, ReplicaRemoval
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.metadata import Snapshot, parse_membership, swap_membership
+from joulefed.storage.pilot_marker import MAX_CLOCK_GAP_S, ClockGapDetector, compute_clock_offset
 from joulefed.supervisor.etcd.admin import remove_etcd_member, require_current_majority, take_leadership_from
 from joulefed.supervisor.etcd.executable import find_etcd
 from joulefed.supervisor.members import steps
 from joulefed.supervisor.start_gate.api import GateApi
+from joulefed.supervisor.start_gate.client import PeerStatuses
 from joulefed.supervisor.start_gate.driver import GateDriver
 from joulefed.supervisor.start_gate.gate import Phase
 from joulefed.tls import create_client_context
 
 STEP_INTERVAL_S = 0.5
+GAP_DETAIL = "after a gap in its clock, this machine could be a resumed snapshot, so no replica joins yet"
 
 
 class MemberChanges:
-    def __init__(self, driver: GateDriver, api: GateApi) -> None:
+    def __init__(self, driver: GateDriver, api: GateApi, detector: ClockGapDetector) -> None:
         self._driver = driver
         self._api = api
+        self._detector = detector
 
     def get_routes(self) -> list[web.RouteDef]:
         return [
@@ -54,6 +58,7 @@ class MemberChanges:
             await asyncio.sleep(STEP_INTERVAL_S)
             membership = self._driver.membership
             if len(membership.owner_names) == len(membership.members):
+                self._clear_gap_detail()
                 self._driver.membership_changed.clear()
                 await self._driver.membership_changed.wait()
             elif isinstance(self._driver.store, EtcdStore):  # A pilot first moves to etcd.
@@ -62,7 +67,10 @@ class MemberChanges:
 
     async def _take_step(self, store: EtcdStore) -> None:
         snapshot, membership = await self._read_membership()
-        if following := steps.choose_next_step(membership, await self._collect_reports(membership)):
+        statuses = await self._collect_statuses(membership)
+        if self._must_wait_for_members(membership, statuses):
+            return
+        if following := steps.choose_next_step(membership, statuses.reports):
             for address in membership.addresses:
                 if address.name in following.removed_names:
                     context = create_client_context(self._driver.config.tls)
@@ -70,6 +78,21 @@ class MemberChanges:
                     await take_leadership_from(store, address, context)
                     await remove_etcd_member(store, address)
             await self._commit_membership(snapshot, following)
+
+    def _must_wait_for_members(self, membership: Membership, statuses: PeerStatuses) -> bool:
+        """After a resumed snapshot, this machine's clock has either jumped, or is behind that of a peer."""
+        offsets_s = (compute_clock_offset(reply.unix_time_s) for reply in statuses.replies.values())
+        has_gap = self._detector.has_gap_in_growth() or max(offsets_s) > MAX_CLOCK_GAP_S
+        names = steps.list_awaited_members(membership, statuses.reports) if has_gap else []
+        if names:
+            self._driver.set_detail(f"{GAP_DETAIL}: start or remove {' and '.join(names)}")
+        else:
+            self._clear_gap_detail()
+        return bool(names)
+
+    def _clear_gap_detail(self) -> None:
+        if self._driver.detail.startswith(GAP_DETAIL):
+            self._driver.set_detail("")
 
     async def _handle_request(
         self,
@@ -108,7 +131,8 @@ class MemberChanges:
         return steps.register_member(membership, ReplicaAddress(replica.name, replica.host, replica.port))
 
     async def _build_removal(self, membership: Membership, removal: ReplicaRemoval) -> Membership:
-        following = steps.begin_removal(membership, removal.name, await self._collect_reports(membership))
+        statuses = await self._collect_statuses(membership)
+        following = steps.begin_removal(membership, removal.name, statuses.reports)
         certificates = membership.certificates | {(removal.name, serial) for serial in removal.serials}
         return membership if following is membership else replace(following, certificates=certificates)
 
@@ -123,12 +147,12 @@ class MemberChanges:
             raise UnavailableError(f"{driver.config.name} is not an active member")
         return snapshot, membership
 
-    async def _collect_reports(self, membership: Membership) -> steps.Reports:
+    async def _collect_statuses(self, membership: Membership) -> PeerStatuses:
         own_address = self._driver.config.address
         peers = [member.address for member in membership.members if member.name != own_address.name]
         statuses = await self._driver.poll_peers(peers)
         statuses.replies[own_address] = self._driver.build_status()
-        return statuses.reports
+        return statuses
 
     async def _commit_membership(
         self, snapshot: Snapshot, membership: Membership, expected: Mapping[str, int] | None = None

@@ -103,6 +103,18 @@ def choose_next_step(membership: Membership, reports: Reports) -> Membership | N
     return None
 
 
+def list_awaited_members(membership: Membership, reports: Reports) -> list[str]:
+    """Return who must answer before a machine that may be a resumed snapshot lets a replica join.
+
+    The joining replica may have been removed since the snapshot, while a silent one joined the real cluster.
+    """
+    is_removal = membership.select_names(MemberState.DRAINING, MemberState.REMOVING)
+    if is_removal or not membership.can_be_outgrown:
+        return []
+    names = [name for name, report in reports.items() if report.stored_generation <= membership.generation]
+    return sorted(membership.select_names(MemberState.REGISTERED).difference(names))
+
+
 def is_stored_on_majority(membership: Membership, reports: Reports) -> bool:
     """Return whether the replicas would know `membership` after a power cut, when they cannot read etcd."""
     names = [name for name, report in reports.items() if report.stored_generation >= membership.generation]
