@@ -32,7 +32,7 @@ from tests.support.waiting import TIMEOUT_S, wait_until
 
 
 async def test_large_batch_is_not_answered_by_a_replica_with_an_older_member_list(tmp_path):
-    batch = build_batch(9, 0, {"s": Update(np.arange(64), np.ones((64, 256), np.float32), 1.0)})
+    batch = build_batch(9, 0, {"s": Update(np.arange(256), np.ones((256, 256), np.float32), 1.0)})
     with create_cluster(tmp_path, replica_count=1) as cluster:
         cluster.start()
         async with OperatorClient(cluster.client_config) as operator:
