@@ -1,12 +1,14 @@
 """A simulated week of the example network, with the product's validation and resting. Requires PyTorch.
 
 There are 96 periods a day, and one new label per plot and day. It prints the test loss of the forecast's
-version, as a percentage above central training on all of the week's labels.
+version, as a percentage above central training on all of the week's labels. With --defaults, batches, steps
+and scores have the product's default noise and coding.
 """
 
 import argparse
 import json
-from dataclasses import dataclass
+from collections import defaultdict
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
@@ -14,12 +16,19 @@ import torch
 from msgspec.structs import replace
 
 from joulefed.coordinator.state import validation
-from joulefed.gateway.jobs.validation import MIN_LABEL_COUNT
+from joulefed.gateway.jobs.validation import MIN_LABEL_COUNT, SUM_NOISE_STD
+from joulefed.learning import noise
+from joulefed.learning.aggregation import Accumulator, pack_batch, sum_updates
+from joulefed.learning.block_sums import BlockSums, decode_block_sums, round_batch
 from joulefed.learning.blocks import Values
 from joulefed.learning.held_out import compute_validation_losses, split_history
 from joulefed.learning.series import Observations
+from joulefed.learning.steps import compute_version
+from joulefed.learning.tensors import get_model_table
+from joulefed.protocol.messages import Member
+from joulefed.protocol.settings import ModelSettings
 from joulefed.protocol.training import TrainingState, Validation, ValidationFigures, VersionLoss
-from quality.federation import DEFAULT_SETTINGS, Federation, build_inputs
+from quality.federation import DEFAULT_SETTINGS, FarmBatch, Federation, build_inputs
 from quality.synthetic_farms import HISTORY_DAY_COUNT, Farm, Plot, generate_farms
 
 DAY_COUNT = 7
@@ -49,7 +58,7 @@ class ValidatedFederation(Federation):
             for period in range(day * PERIODS_PER_DAY, (day + 1) * PERIODS_PER_DAY):
                 versions = {key: versions[key] for key in {version, *state.kept_versions}}
                 for key in versions.keys() - farm_losses.keys():
-                    farm_losses[key] = self._score_version(versions[key], examples)
+                    farm_losses[key] = self.score_version(versions[key], examples)
                 farms = [
                     (
                         Validation(
@@ -85,7 +94,7 @@ class ValidatedFederation(Federation):
             labels.append(held_out.values)
         return torch.cat(inputs), np.concatenate(labels)
 
-    def _score_version(self, weights: Values, examples: list[tuple[torch.Tensor, Values]]) -> list[float]:
+    def score_version(self, weights: Values, examples: list[tuple[torch.Tensor, Values]]) -> list[float]:
         network = self.trainer.load_network(weights).eval()
         with torch.no_grad():
             return [
@@ -96,16 +105,75 @@ class ValidatedFederation(Federation):
             ]
 
 
+@dataclass
+class DefaultFederation(ValidatedFederation):
+    """Adds the noise and the codings of `gateway.backhaul.sealing` and of the leader."""
+
+    signal_ratio: float = noise.DEFAULT_SIGNAL_RATIO
+    _budgets: dict[str, noise.NoiseBudget] = field(default_factory=lambda: defaultdict(noise.NoiseBudget))
+    _round_id: int = 0
+
+    def __post_init__(self) -> None:
+        layout = self.trainer.layout
+        parameter_count = layout.block_count * layout.block_size
+        model = ModelSettings(
+            trainer="custom", parameter_count=parameter_count, tensor_shapes=self.trainer.shapes
+        )
+        self._table = get_model_table(model)
+        self._generator = np.random.default_rng(self.seed)
+
+    def transmit_batch(self, batch: FarmBatch) -> Values:
+        self._round_id = batch.round_id
+        table = self._table
+        settings = self.settings
+        members = [
+            noise.WeightedDays(update.weight, noise.count_days(times_s))
+            for update, times_s in zip(batch.updates, batch.times_s, strict=True)
+        ]
+        noise_std = noise.compute_noise_std(table.layout, len(members) / settings.quorum, settings.noise_std)
+        signal_ratio, self._budgets[batch.farm.farm_id] = self._budgets[batch.farm.farm_id].spend_on_batch(
+            batch.round_id, settings.period_s * batch.round_id, members, self.signal_ratio
+        )
+        sums = sum_updates(batch.updates)
+        sums = noise.add_noise(sums, batch.weight, table, noise_std, signal_ratio, self._generator.bytes)
+        message = replace(
+            pack_batch(batch.round_id, 0, [Member("farm", batch.weight)], sums), noise_std=noise_std
+        )
+        message = round_batch(message, table, settings.precision_bits, settings.clip_norm)
+        return decode_block_sums(message, table.layout).sums
+
+    def transmit_step(self, step: Values) -> Values:
+        sums = Accumulator(self._table.layout)
+        sums.add_sums(BlockSums(self._table.all_blocks, np.ones(len(step)), step))
+        return compute_version(
+            np.zeros_like(step), sums, self._table, self.settings.precision_bits, self._round_id
+        )
+
+    def score_version(self, weights: Values, examples: list[tuple[torch.Tensor, Values]]) -> list[float]:
+        label_counts = np.array([max(len(labels), 1) for _, labels in examples])
+        return self._generator.normal(
+            super().score_version(weights, examples), SUM_NOISE_STD / label_counts
+        ).tolist()
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--farms", type=int, default=10)
+    parser.add_argument("--quorum", type=int, help="Default: a quarter of the plots, as in `cluster init`.")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--history-days", type=int, default=HISTORY_DAY_COUNT, help="Of labels at the start.")
     parser.add_argument("--rest-after-versions", type=int, default=DEFAULT_SETTINGS.rest_after_versions)
+    parser.add_argument("--defaults", action="store_true", help="Add the default noise and coding.")
+    parser.add_argument("--signal-ratio", type=float, default=noise.DEFAULT_SIGNAL_RATIO)
     arguments = parser.parse_args()
-    settings = replace(DEFAULT_SETTINGS, rest_after_versions=arguments.rest_after_versions)
     farms = generate_farms(arguments.farms, arguments.seed)
+    quorum = arguments.quorum or sum(len(farm.plots) for farm in farms) // 4
+    settings = replace(DEFAULT_SETTINGS, quorum=quorum, rest_after_versions=arguments.rest_after_versions)
     federation = ValidatedFederation(farms, settings=settings, seed=arguments.seed)
+    if arguments.defaults:
+        federation = DefaultFederation(
+            farms, settings=settings, seed=arguments.seed, signal_ratio=arguments.signal_ratio
+        )
     periods = federation.simulate_week(arguments.history_days)
     central_loss = federation.compute_central_loss()
     excess = (100 * (np.array([period.forecast_loss for period in periods]) / central_loss - 1)).round(2)
@@ -113,9 +181,9 @@ def main() -> None:
         "central_loss": round(central_loss, 4),
         "round_count": sum(period.has_round for period in periods),
         "excess_percent_after_6_hours": excess[PERIODS_PER_DAY // 4],
-        "excess_percent_after_12_hours": excess[PERIODS_PER_DAY // 2],
         "excess_percent_by_day": excess[PERIODS_PER_DAY - 1 :: PERIODS_PER_DAY].tolist(),
-        "worst_excess_percent_after_12_hours": excess[PERIODS_PER_DAY // 2 :].max(),
+        "worst_excess_percent_after_6_hours": excess[PERIODS_PER_DAY // 4 :].max(),
+        "worst_excess_percent_after_1_day": excess[PERIODS_PER_DAY:].max(),
     }
     print(json.dumps(vars(arguments) | result))
 

@@ -22,9 +22,10 @@ from joulefed.learning.series import Observations, Times
 from joulefed.protocol.settings import ModelLayout, RoundSettings
 from quality.synthetic_farms import HISTORY_DAY_COUNT, TEST_DAYS, Farm, Plot
 
-sys.path.append(str(Path(__file__).parents[2] / "examples" / "network"))
+EXAMPLE_DIRECTORY = Path(__file__).resolve().parents[2] / "examples" / "network"
+sys.path.append(str(EXAMPLE_DIRECTORY))
 
-from disease_network import NetworkTrainer, build_inputs, build_network
+from disease_network import NetworkTrainer, build_inputs, build_network  # noqa: E402
 
 BLOCK_SIZE = 256
 MAX_TEST_PLOT_COUNT = 300

@@ -38,6 +38,7 @@ from joulefed.gateway.store.outbox import Outbox
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.isolation.trainer import load_isolated_trainer
 from joulefed.learning.blocks import BLOCK_DTYPE, parse_blocks
+from joulefed.learning.labels import accepts_randomized_labels
 from joulefed.protocol.messages import GatewayProfile
 
 RELOAD_INTERVAL_S = 1.0  # Real seconds.
@@ -83,7 +84,10 @@ class Gateway:
             delivery,
             self._labels,
         )
-        self._scorer = Scorer(self.trainer, self._labels, self.readings, rounds, models, declarer)
+        uses_likelihood = config.model.is_validated and accepts_randomized_labels(self.trainer)
+        self._scorer = Scorer(
+            self.trainer, self._labels, self.readings, rounds, models, declarer, uses_likelihood
+        )
         self._versions = KeptVersions(config.data_directory, config.model, backhaul, rounds, clock, models)
         self._validator = Validator(
             config.farm_id,

@@ -24,7 +24,8 @@ from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.gateway.store.scores import Label, ScoreStore
 from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
 from joulefed.learning.blocks import BLOCK_DTYPE, ModelSlice, Values
-from joulefed.learning.series import Observations
+from joulefed.learning.held_out import compute_validation_losses
+from joulefed.learning.series import Observations, Readings
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.messages import MAX_SCORED_COUNT, Scores
@@ -50,6 +51,8 @@ class Scorer:
     rounds: RoundTracker
     models: ModelCache
     declarer: Declarer
+    # A custom trainer's own loss on randomized labels may be unbounded, so it gets the validation's instead.
+    uses_likelihood: bool
     scores: Scores | None = None
     _pending: list[_PendingLabel] = field(default_factory=list)
     _has_new_labels: bool = False
@@ -118,7 +121,7 @@ class Scorer:
             for plot_id, times_s in scored_times_s.items():
                 self.labels.record_use(plot_id, np.array(times_s))
             store.add_losses(losses, self.readings.wall_clock.get_unix_time())
-        return store.sum_losses(self.trainer.observation_range)
+        return store.sum_losses(None if self.uses_likelihood else self.trainer.observation_range)
 
     def _compute_losses(
         self, item: _PendingLabel, placements: Sequence[Placement], untrained: Values
@@ -131,11 +134,32 @@ class Scorer:
             model_slice = item.model.find_slice(np.frombuffer(placement.sensor.blocks, BLOCK_DTYPE))
             if model_slice is None or not len(readings.times_s):
                 continue
-            (loss, example_count), (untrained_loss, _) = (
-                trainer.evaluate_slice(ModelSlice(model_slice.blocks, values), readings, observation)
-                for values in (model_slice.values, untrained[model_slice.blocks])
-            )
-            if example_count:
-                pair = np.nan_to_num([loss, untrained_loss], nan=MAX_LOSS).clip(-MAX_LOSS, MAX_LOSS)
-                return float(pair[0]), float(pair[1])
+            slices = (model_slice, ModelSlice(model_slice.blocks, untrained[model_slice.blocks]))
+            compute_pair = self._compute_likelihoods if self.uses_likelihood else self._evaluate_slices
+            if pair := compute_pair(slices, readings, observation):
+                return pair
         return None
+
+    def _compute_likelihoods(
+        self, slices: Sequence[ModelSlice], readings: Readings, observation: Observations
+    ) -> tuple[float, float] | None:
+        times_s = observation.times_s
+        predictions = np.array(
+            [self.trainer.predict_values(item, readings, times_s) for item in slices], float
+        )
+        if np.isnan(predictions).all():
+            return None
+        value_range = self.trainer.observation_range
+        losses = compute_validation_losses(dict(enumerate(predictions)), observation.values, value_range)
+        return losses[0], losses[1]
+
+    def _evaluate_slices(
+        self, slices: Sequence[ModelSlice], readings: Readings, observation: Observations
+    ) -> tuple[float, float] | None:
+        evaluations = np.array(
+            [self.trainer.evaluate_slice(item, readings, observation) for item in slices], float
+        )
+        if evaluations[0, 1] == 0:
+            return None
+        losses = np.nan_to_num(evaluations[:, 0], nan=MAX_LOSS).clip(-MAX_LOSS, MAX_LOSS)
+        return float(losses[0]), float(losses[1])
