@@ -1,4 +1,4 @@
-"""The tutorial and the custom model's guide, run as written on real processes."""
+"""The tutorial and the custom models' guides, run as written on real processes."""
 
 import http.client
 import json
@@ -8,6 +8,7 @@ from contextlib import closing, suppress
 
 import numpy as np
 import pytest
+from safetensors.numpy import load_file
 
 from joulefed.modelfile import load_model
 from tests.support.guide_shell import GuideShell
@@ -97,4 +98,21 @@ def test_dense_custom_model_trains_from_its_initial_weights(tmp_path):
             load_model(shell.working_directory / name) for name in ("initial.npz", "version0.npz")
         )
         np.testing.assert_array_equal(exported.weights, given.weights)
+        assert not shell.blocks
+
+
+def test_pytorch_network_trains_and_exports_its_state_dictionary(tmp_path):
+    with GuideShell("docs/how-to/train-a-network.md", tmp_path, DOCUMENTED_PORTS) as shell:
+        shell.run_blocks(2)
+        wait_for_forecast(shell, lambda forecast: forecast["model_version"] >= 2)
+        output = shell.run_blocks()
+        assert "unvalidated" in output and "hyperparameters.decay_rate" in output
+        (loss,) = parse_losses(output)
+        assert loss < 0.69  # The untrained network's is log(2).
+        initial, trained = (
+            load_file(shell.working_directory / f"{name}.safetensors") for name in ("initial", "trained")
+        )
+        assert {name: item.shape for name, item in trained.items()} == {
+            name: item.shape for name, item in initial.items()
+        }
         assert not shell.blocks

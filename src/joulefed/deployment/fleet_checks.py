@@ -25,6 +25,8 @@ from joulefed.protocol.identity import Role
 from joulefed.protocol.operator import Fleet, GatewayLoad
 from joulefed.protocol.ordering import compute_natural_key
 from joulefed.protocol.sensor_energy import DAY_S
+from joulefed.protocol.settings import RoundSettings
+from joulefed.protocol.training import TrainingState
 
 MAX_NAME_COUNT = 20
 MAX_SILENCE_S = DAY_S / 2  # A gateway without sensors only declares its health, up to 9 hours apart.
@@ -77,9 +79,27 @@ async def check_fleet(client: OperatorClient, config_path: Path) -> list[Finding
     if version := await _find_version_after_cleanup(client, view):
         fix = f"run `joulefed model prune --before {version}`, and replace older backups"
         findings.append(Finding("versions", Severity.WARNING, "old versions have plot blocks", fix))
-    return findings or [
-        Finding("gateways", Severity.OK, "none is silent, is outdated, expires soon, or reports a fault")
-    ]
+    if not findings:
+        detail = "none is silent, is outdated, expires soon, or reports a fault"
+        findings.append(Finding("gateways", Severity.OK, detail))
+    if view.control.model.is_validated:
+        findings.append(check_training(view.round.training, view.round.version, view.control.settings))
+    return findings
+
+
+def check_training(training: TrainingState, newest_version: int, settings: RoundSettings) -> Finding:
+    """Warn if a custom model trains on without validation, or far past its best version."""
+    build_warning = partial(Finding, "model", Severity.WARNING)
+    scored_version = max(training.scores[-1].version if training.scores else 0, training.best_version or 0)
+    if newest_version - scored_version > settings.rest_after_versions:
+        fix = "import more observations with their readings, and upgrade the gateways"
+        return build_warning(f"the versions after {scored_version} are unvalidated, so they may overfit", fix)
+    if training.best_version is None:
+        return Finding("model", Severity.OK, "it is still unvalidated")
+    if settings.force_rounds and scored_version - training.best_version > settings.rest_after_versions:
+        fix = "run `joulefed settings force_rounds=false`"
+        return build_warning(f"no version after {training.best_version} has been better", fix)
+    return Finding("model", Severity.OK, f"version {training.best_version} is the best validated one")
 
 
 async def _find_version_after_cleanup(client: OperatorClient, view: View) -> int | None:

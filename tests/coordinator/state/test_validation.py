@@ -3,6 +3,8 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.coordinator.state import validation
+from joulefed.deployment.findings import Severity
+from joulefed.deployment.fleet_checks import check_training
 from joulefed.protocol.settings import RoundSettings
 from joulefed.protocol.training import (
     MAX_HELD_OUT_COUNT,
@@ -89,6 +91,14 @@ def test_rollback_becomes_the_best_version_and_a_pin_outlasts_better_ones():
     assert review_losses(state, {3: 0.1, 4: 0.7}).best_version == 4
     state = review_losses(state, {4: 0.7, 5: 0.6})
     assert (state.best_version, state.served_version) == (5, 4)
+
+
+def test_doctor_warns_of_unvalidated_versions_and_of_forced_rounds_without_gain():
+    state = review_losses(TrainingState(), {1: 0.6, 9: 0.7})
+    assert check_training(state, 10, SETTINGS).status is Severity.OK
+    assert "after 9 are unvalidated" in check_training(state, 20, SETTINGS).detail
+    assert "after 0 are unvalidated" in check_training(TrainingState(), 20, SETTINGS).detail
+    assert check_training(state, 10, replace(SETTINGS, force_rounds=True)).status is Severity.WARNING
 
 
 @pytest.mark.parametrize("gateway_count", [0, 1, 1024, 1025, 40_000])
