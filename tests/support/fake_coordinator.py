@@ -25,6 +25,7 @@ class FakeCoordinator:
         self.status = messages.RoundStatus(1, RoundPhase.OPEN, 0, 1, 600.0, 900.0, 0.001, 10.0, 1000.0)
         self.decisions = {}
         self.precision_bits = 32
+        self.models = ()
         self.repair = {}  # Further fields of every `Decisions`.
         self.label_key_id = None  # The farm's. None accepts any key.
         self.requests = []
@@ -79,7 +80,7 @@ class FakeCoordinator:
             case messages.Declare():
                 return messages.Declared(self.status, self.label_key_id or request.label_key_id)
             case messages.WatchRound():
-                return messages.RoundChanged(self.status, self.precision_bits)
+                return messages.RoundChanged(self.status, self.precision_bits, self.models)
             case messages.CheckIns():
                 decisions = [self.decisions.get(item.sensor_id, SIT_OUT) for item in request.check_ins]
                 self._profiles |= {item.sensor_id: item.profile for item in request.check_ins if item.profile}

@@ -14,6 +14,7 @@ from joulefed.protocol.training import (
     ValidationFigures,
     VersionLoss,
 )
+from tests.support.memory_log import start_round
 
 SETTINGS = RoundSettings(quorum=1, rest_after_versions=2)
 
@@ -91,6 +92,20 @@ def test_rollback_becomes_the_best_version_and_a_pin_outlasts_better_ones():
     assert review_losses(state, {3: 0.1, 4: 0.7}).best_version == 4
     state = review_losses(state, {4: 0.7, 5: 0.6})
     assert (state.best_version, state.served_version) == (5, 4)
+
+
+@pytest.mark.parametrize(("pinned_version", "expected_source"), [(None, 7), (5, 5)])
+async def test_served_version_gets_a_higher_number_after_a_restore(pinned_version, expected_source):
+    log = start_round()
+    await log.end_round()
+    entry = replace(
+        log.view.round, version=10**6, training=TrainingState(best_version=7, pinned_version=pinned_version)
+    )
+    assert validation.find_renumbering(replace(log.view, round=entry)) is None
+    view = replace(log.view, round=entry, control=replace(log.view.control, restored_round_id=10**6))
+    source_version, state = validation.find_renumbering(view)
+    assert (source_version, state.served_version) == (expected_source, 10**6 + 1)
+    assert validation.find_renumbering(replace(view, round=replace(entry, training=state))) is None
 
 
 def test_doctor_warns_of_unvalidated_versions_and_of_forced_rounds_without_gain():

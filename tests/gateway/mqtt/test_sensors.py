@@ -7,7 +7,7 @@ import pytest
 
 from joulefed.errors import UnavailableError
 from joulefed.protocol.messages import CheckIns, Connect, LostJob
-from joulefed.protocol.outcomes import Mode
+from joulefed.protocol.outcomes import Mode, RoundPhase
 from joulefed.protocol.sensor_messages import CheckInReply
 from joulefed.sensor.requests import send_request
 from tests.support.gateway_farm import CHECK_IN, create_readings
@@ -44,6 +44,12 @@ async def test_job_runs_once_per_round_and_only_on_the_named_gateway(farm):
     farm.coordinator.update_status(round_id=2)
     await wait_until(lambda: farm.coordinator.accepted_batches[-1].round_id == 2)
     assert farm.coordinator.list_saved_sensors() == ["here", "here"]
+
+
+async def test_sensors_check_in_each_period_while_no_round_opens(farm):
+    farm.coordinator.update_status(phase=RoundPhase.PUBLISHED, is_paused=True, next_round_after_s=0.05)
+    await start_gateway(farm, {"s": 240})
+    await wait_until(lambda: len(farm.coordinator.list_check_ins()) >= 3)
 
 
 async def test_job_beyond_the_capacity_is_reported_as_lost(farm):
