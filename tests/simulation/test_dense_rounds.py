@@ -42,6 +42,7 @@ def test_partitions_fill_the_quorum_of_a_short_round_together():
     round.quorum = 800
     fleet = {farm_count = 1600, sensor_count = 80000, farm_size_sigma = 0.9, absence_probability = 0.1}
     link.fading_sigma = 0.4
+    coordinator.commit_s = 0.4
     """
     simulation = Simulation(build_world(DENSE, MANY_FARMS, fleet), planner=PartitionedPlanner(3))
     assert max(simulation.run_round().publish_delay_s for _ in range(3)) < 20
