@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from joulefed.deployment.fleet_checks import find_gateway_problems, list_gateways
+from joulefed.deployment.fleet_checks import find_gateway_problems, find_noise_problems, list_gateways
 from joulefed.protocol.operator import FarmStatus, Fleet, GatewayLoad
 from joulefed.protocol.outcomes import LabelPolicy
 from tests.support.in_process_cli import run_for_json, run_in_process
@@ -44,3 +44,16 @@ def test_restored_cluster_knows_only_the_contacts_since_the_restore(describe_fle
 def test_contact_that_an_older_release_did_not_record_is_unknown(describe_fleet):
     row, (problem,) = describe_fleet(GatewayLoad("barn", 60, 0, LabelPolicy.RANDOMIZED))
     assert "unknown" in row and "unknown last contact" in problem
+
+
+def test_noise_that_leaves_too_little_signal_and_gateways_without_noise_are_reported():
+    def list_details(*signal_ratios, protocol_version=4):
+        gateways = [
+            GatewayLoad("shed", 1, 0, signal_ratio=ratio, protocol_version=protocol_version)
+            for ratio in signal_ratios
+        ]
+        return "".join(problem.detail for problem in find_noise_problems(gateways))
+
+    assert "hardly learn" in list_details(3.5, 3.5, None)
+    assert list_details(*[3.5] * 9) == list_details(3.5, None, None) == list_details() == ""
+    assert "add no noise" in list_details(None, protocol_version=3)

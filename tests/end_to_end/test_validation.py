@@ -7,11 +7,12 @@ from contextlib import AsyncExitStack, suppress
 
 import numpy as np
 import pytest
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.gateway import GatewayClient
 from joulefed.client.operator import OperatorClient
+from joulefed.deployment.fleet_checks import check_fleet
 from joulefed.deployment.local import LocalCluster
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
@@ -19,6 +20,7 @@ from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.forecast.served_model import ServedModel
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.gateway.store.readings import ReadingsStore
+from joulefed.learning.noise import DEFAULT_SIGNAL_RATIO
 from joulefed.protocol import endpoints
 from joulefed.protocol.messages import ModelBlocks
 from joulefed.protocol.operator import Parameters, RoundKind
@@ -196,3 +198,18 @@ async def test_pilot_trains_unvalidated_with_its_hyperparameters_and_follows_a_r
     await deployment.run_command("model", "rollback", version - 2)
     assert await farm.wait_for_forecast(version + 1) == 0.5 * (version - 2)
     assert farm.copy_count == copy_count
+
+
+async def test_version_has_the_configured_noise_and_doctor_reports_the_weak_signal(deployment):
+    await deployment.run_command("settings", "noise_std=0.001", "quorum=2")
+    for farm_id in ("north", "south"):
+        farm = Farm(deployment.cluster, farm_id)
+        farm.config = replace(farm.config, update_signal_ratio=DEFAULT_SIGNAL_RATIO)
+        farm.import_labels(0, DAY_COUNT)
+        await farm.start_gateway(deployment.stack)
+    await deployment.wait_for_status(lambda status: status.model_version >= 2)
+    _, values = await deployment.operator.fetch_model(2)
+    assert 0.0003 < values.ravel()[2:].std() < 0.004  # No job changes these values.
+    findings = await check_fleet(deployment.operator, deployment.cluster.client_config_path)
+    assert "hardly learn" in str(findings)
+    assert (await audit_cluster(deployment.cluster.client_config)).violations == []

@@ -5,6 +5,7 @@ import pytest
 
 from joulefed.deployment.gateway_checks import check_noise
 from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.learning.noise import DEFAULT_SIGNAL_RATIO
 from joulefed.protocol.messages import Batch, Declare
 from joulefed.protocol.outcomes import LabelPolicy, Mode
 from joulefed.protocol.sensor_messages import JobRefusedError, JobState, JobStatus, ReadingsUpload
@@ -39,6 +40,7 @@ async def test_batch_of_a_custom_model_has_noise_and_the_observation_count(farm,
     await farm.start_gateway(model=FAULTY_MODEL)
     assert await run_job(farm, "a", upload) is JobState.SAVED
     (batch,) = farm.coordinator.accepted_batches
+    assert farm.coordinator.list_requests(Declare)[-1].health.signal_ratio == DEFAULT_SIGNAL_RATIO
     (member,) = batch.members
     assert member.weight in (len(OBSERVATIONS) - 1, len(OBSERVATIONS))  # The last day may be held out.
     assert np.frombuffer(batch.sums, "<f4").std() == pytest.approx(member.weight * batch.noise_std, rel=0.2)

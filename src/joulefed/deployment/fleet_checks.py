@@ -29,6 +29,9 @@ from joulefed.protocol.settings import RoundSettings
 from joulefed.protocol.training import TrainingState
 
 MAX_NAME_COUNT = 20
+# The root of the farms' squared signal ratios, below which a model hardly learns (journal/update-noise.md).
+MIN_FLEET_SIGNAL_RATIO = 10.0
+NOISE_PROTOCOL_VERSION = 4
 MAX_SILENCE_S = DAY_S / 2  # A gateway without sensors only declares its health, up to 9 hours apart.
 
 
@@ -69,13 +72,16 @@ async def check_fleet(client: OperatorClient, config_path: Path) -> list[Finding
     """Name the gateways that need attention, and report old versions with plot blocks."""
     fleet, view = await client.get_fleet(), await RemoteLog(client).read_view()
     names_by_problem: defaultdict[Finding, list[str]] = defaultdict(list)
-    for farm_id, gateway in list_gateways(fleet, config_path):
+    gateways = list_gateways(fleet, config_path)
+    for farm_id, gateway in gateways:
         for problem in () if gateway.is_revoked else find_gateway_problems(gateway, fleet.is_restored):
             names_by_problem[problem].append(repr(f"{farm_id}/{gateway.gateway_id}"))
     findings = []
     for problem, names in names_by_problem.items():
         listed = ", ".join(names[:MAX_NAME_COUNT]) + ", ..." * (len(names) > MAX_NAME_COUNT)
         findings.append(replace(problem, detail=f"{len(names)} with {problem.detail}: {listed}"))
+    if view.control.model.is_validated:
+        findings += find_noise_problems([gateway for _, gateway in gateways])
     if version := await _find_version_after_cleanup(client, view):
         fix = f"run `joulefed model prune --before {version}`, and replace older backups"
         findings.append(Finding("versions", Severity.WARNING, "old versions have plot blocks", fix))
@@ -100,6 +106,24 @@ def check_training(training: TrainingState, newest_version: int, settings: Round
         fix = "run `joulefed settings force_rounds=false`"
         return build_warning(f"no version after {training.best_version} has been better", fix)
     return Finding("model", Severity.OK, f"version {training.best_version} is the best validated one")
+
+
+def find_noise_problems(gateways: list[GatewayLoad]) -> Iterator[Finding]:
+    """Report a custom model's gateways that cannot add noise, and noise that leaves too little signal."""
+    active = [item for item in gateways if item.protocol_version and not item.is_revoked]
+    old_count = sum((item.protocol_version or 0) < NOISE_PROTOCOL_VERSION for item in active)
+    if old_count:
+        detail = f"{old_count} gateway(s) before 0.5.0 add no noise, so their updates can reveal readings"
+        yield Finding("noise", Severity.WARNING, detail, "upgrade them; `joulefed fleet gateways` lists them")
+    ratios = [item.signal_ratio for item in active if item.signal_ratio]
+    fleet_ratio = math.hypot(*ratios)
+    if 2 * len(ratios) > len(active) and fleet_ratio < MIN_FLEET_SIGNAL_RATIO:
+        detail = (
+            f"the model will hardly learn: {len(ratios)} gateway(s) add noise, and their joint signal ratio "
+            f"of {fleet_ratio:.1f} is below {MIN_FLEET_SIGNAL_RATIO:g}"
+        )
+        fix = "add farms, or raise update_signal_ratio in gateway.toml where the farm agrees; inf opts out"
+        yield Finding("noise", Severity.WARNING, detail, fix)
 
 
 async def _find_version_after_cleanup(client: OperatorClient, view: View) -> int | None:

@@ -101,6 +101,7 @@ class Gateway:
             config.adds_noise,
         )
         self._health = HealthMonitor(config, self.readings.wall_clock, rounds, declarer)
+        self._health.signal_ratio = sealer.signal_ratio
         self._health.estimate_link = meter.estimate_link
         self.is_listening = asyncio.Event()  # Does not depend on the backhaul.
         self.metrics = GatewayMetrics(

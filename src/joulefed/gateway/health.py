@@ -45,6 +45,7 @@ class HealthMonitor:
     ) -> None:
         self.fault_sources: dict[str, Callable[[], ConnectionFault | None]] = {}  # By peer.
         self.estimate_link: Callable[[], tuple[float | None, float] | None] = lambda: None
+        self.signal_ratio: float | None = None
         self._stored_faults = read_faults(config.data_directory)
         self._config = config
         self._wall_clock = wall_clock
@@ -118,6 +119,7 @@ class HealthMonitor:
             backhaul_bps,
             backhaul_rtt_s,
             member_generation=membership.generation,
+            signal_ratio=self.signal_ratio,
         )
 
     def _is_declaration_due(self) -> bool:

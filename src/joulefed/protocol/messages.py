@@ -76,6 +76,7 @@ class GatewayHealth(Row, frozen=True):
     backhaul_bps: Positive | None = None
     backhaul_rtt_s: NonNegative | None = None
     member_generation: Counter | None = None  # Of the list in its bundle.
+    signal_ratio: Positive | None = None  # Of all its batches together. None if it adds no noise.
 
 
 class LossSums(Row, frozen=True):

@@ -327,6 +327,7 @@ class GatewayLoad(Result, frozen=True):
     backhaul_bps: float | None = None
     backhaul_rtt_s: float | None = None
     member_generation: int | None = None
+    signal_ratio: float | None = None
     protocol_version: int | None = None  # Of its newest `Connect`.
 
 

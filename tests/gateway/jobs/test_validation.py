@@ -9,12 +9,14 @@ from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.learning.held_out import compute_validation_losses, find_held_out_rows
 from joulefed.learning.labels import randomize_labels
 from joulefed.learning.series import Observations, decode_observations
-from joulefed.protocol.messages import Connect, Declare, ModelTerms, WatchRound
+from joulefed.protocol.messages import Connect, Declare, LossSums, ModelTerms, Scores, WatchRound
 from joulefed.protocol.sensor_messages import SliceReply, SliceRequest
+from joulefed.protocol.training import Validation, VersionLoss
 from joulefed.sensor.requests import send_request
 from tests.support.drifting_trainer import DRIFTING_MODEL
 from tests.support.gateway_farm import LABEL_KEY, MODEL, START_S, create_readings
 from tests.support.guide_shell import REPOSITORY
+from tests.support.sealing import needs_accountant
 from tests.support.waiting import wait_until
 
 CUSTOM_MODEL = replace(MODEL, trainer=DRIFTING_MODEL.trainer)
@@ -97,3 +99,16 @@ async def test_selection_outlasts_a_restart_without_a_backhaul(farm):
     farm.coordinator.set_outage(Connect)
     gateway = await farm.start_gateway(model=CUSTOM_MODEL)
     assert (gateway.selection.served_version, gateway.selection.model.version) == (1, 1)
+
+
+@needs_accountant
+async def test_farm_with_a_formal_budget_declares_no_loss(farm):
+    gateway = await start_gateway(farm, update_epsilon=8.0)
+    declarer = gateway._service.declarer
+    await wait_until(lambda: any(item.validation for item in farm.coordinator.list_requests(Declare)))
+    declarer.set_scores(Scores(LossSums(1, 0.5, 0.25, 0.7), LossSums(1, 0.5, 0.25, 0.7)))
+    declarer.set_validation(Validation(7, 10, (VersionLoss(1, 0.5),)))
+    await wait_until(
+        lambda: Validation(7) in [item.validation for item in farm.coordinator.list_requests(Declare)]
+    )
+    assert not any(item.scores for item in farm.coordinator.list_requests(Declare))

@@ -19,6 +19,7 @@ from joulefed.learning.blocks import ModelSlice
 from joulefed.learning.noise import MIN_DAY_COUNT, WeightedDays, add_noise, compute_noise_std, count_days
 from joulefed.learning.series import Times
 from joulefed.learning.tensors import TensorTable
+from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.messages import Batch, Member, ModelTerms
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.protocol.settings import PrecisionBits
@@ -56,6 +57,13 @@ class BatchSealer:
             self._max_rho = farm_rho / config.farm_gateway_count
         self._max_batch_rho = self._max_rho * (1 - _ROUNDING_MARGIN) / config.update_batch_count
         self._ledger = load_ledger(config.data_directory, get_unix_time())
+
+    @property
+    def signal_ratio(self) -> float | None:
+        """Of all batches together; None without noise."""
+        if not self.adds_noise:
+            return None
+        return min(self._total_ratio, compute_signal_ratio(self._max_rho), MAX_QUANTITY)
 
     @property
     def spent_fraction(self) -> float:
