@@ -105,10 +105,12 @@ async def test_selection_outlasts_a_restart_without_a_backhaul(farm):
 async def test_farm_with_a_formal_budget_declares_no_loss(farm):
     gateway = await start_gateway(farm, update_epsilon=8.0)
     declarer = gateway._service.declarer
-    await wait_until(lambda: any(item.validation for item in farm.coordinator.list_requests(Declare)))
     declarer.set_scores(Scores(LossSums(1, 0.5, 0.25, 0.7), LossSums(1, 0.5, 0.25, 0.7)))
     declarer.set_validation(Validation(7, 10, (VersionLoss(1, 0.5),)))
-    await wait_until(
-        lambda: Validation(7) in [item.validation for item in farm.coordinator.list_requests(Declare)]
-    )
+
+    def list_validations():
+        return [item.validation for item in farm.coordinator.list_requests(Declare) if item.validation]
+
+    await wait_until(list_validations)
+    assert not any(validation.losses or validation.label_count for validation in list_validations())
     assert not any(item.scores for item in farm.coordinator.list_requests(Declare))
