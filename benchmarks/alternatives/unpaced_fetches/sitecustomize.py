@@ -9,3 +9,4 @@ if "joulefed.coordinator" in sys.orig_argv:
     from joulefed.coordinator.api.gateway import link_pacing
 
     link_pacing.MAX_QUEUED_COUNT = sys.maxsize
+    link_pacing.MIN_RATE_LIMITED_COUNT = sys.maxsize

@@ -4,6 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from joulefed.coordinator.api.gateway.replies import PUSHES_PER_TURN
 from joulefed.coordinator.api.gateway.watches import RoundWatches
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.protocol.codec import decode_reply, decode_request, encode_message
@@ -94,3 +95,17 @@ def test_subscription_with_a_short_timeout_is_malformed():
     fields = {"type": "WatchRound", "min_version": 0, "timeout_s": 0.0, "is_subscription": True}
     with pytest.raises(msgspec.ValidationError, match="timeout_s"):
         decode_request(encode_message(fields))
+
+
+async def test_push_to_many_streams_yields_and_skips_subscriptions_that_were_replaced_meanwhile(watcher):
+    streams = [OpenStream() for _ in range(3 * PUSHES_PER_TURN)]
+    subscriptions = [watcher.add_watch(stream) for stream in streams]
+    await watcher.change_round(version=1)
+    while all(replies.empty() for replies in subscriptions):
+        await asyncio.sleep(0)
+    answered_count = sum(replies.qsize() for replies in subscriptions)
+    assert answered_count < len(streams)
+    successors = [watcher.add_watch(stream) for stream in streams]
+    await watcher.change_round(version=2)
+    assert [(await replies.get()).status.version for replies in successors] == [2] * len(streams)
+    assert sum(replies.qsize() for replies in subscriptions) == answered_count

@@ -4,6 +4,7 @@ A gateway cannot tell a silent primary replica from an idle one. It therefore ke
 replica, whose notices show it that the owner or the round has changed. `client/routing.py` acts on them.
 """
 
+import asyncio
 import math
 import time
 from collections.abc import Iterable
@@ -12,6 +13,7 @@ from weakref import WeakKeyDictionary, WeakSet
 
 import msgspec
 
+from joulefed.coordinator.api.gateway.replies import PUSHES_PER_TURN
 from joulefed.coordinator.log.records import get_head_key
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.protocol.outcomes import RoundPhase
@@ -30,6 +32,7 @@ class Notifier:
         self._worker = worker
         self._subscribers: WeakSet[Subscriber] = WeakSet()
         self._announced = self._build_notice()
+        self._uninformed: list[Subscriber] = []  # While it is not empty, `_inform_subscribers` is scheduled.
 
     def add_probe(self, stream: Subscriber) -> None:
         if stream not in self._subscribers and self._worker.owner is None:
@@ -52,7 +55,18 @@ class Notifier:
             announces_status and notice.status_revision != self._announced.status_revision
         ):
             self._announced = notice
-            _send_notice(notice, self._subscribers)
+            is_scheduled = bool(self._uninformed)
+            self._uninformed = list(self._subscribers)
+            if not is_scheduled:
+                self._inform_subscribers()
+
+    def _inform_subscribers(self) -> None:
+        """Each turn builds its notice anew, so that none is older than an earlier answer to a probe."""
+        streams = self._uninformed[-PUSHES_PER_TURN:]
+        del self._uninformed[-PUSHES_PER_TURN:]
+        _send_notice(self._build_notice(), streams)
+        if self._uninformed:
+            asyncio.get_running_loop().call_soon(self._inform_subscribers)
 
     def _build_notice(self, answers_probe: bool = False) -> OwnerNotice:
         view, index = self._worker.tracker.view, self._worker.index

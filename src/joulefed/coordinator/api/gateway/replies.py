@@ -17,6 +17,8 @@ from joulefed.runtime.tls_server import RECORD_BYTES
 # A gateway on a slow link leaves up to two chunks unsent, which thousands of connections multiply.
 CHUNK_BYTES = 2**15
 FIRST_CHUNK_BYTES = RECORD_BYTES - HEADER_BYTES  # With its frame's header, it fills one TLS record.
+# A push to every stream yields to the event loop after this many, about 2 ms, so the link is not left idle.
+PUSHES_PER_TURN = 32
 
 _EMPTY_BINARY = encode_message(b"")
 _BIN_32_MARKER = b"\xc6"  # MessagePack: a 32-bit length and that many bytes follow.

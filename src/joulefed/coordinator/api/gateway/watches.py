@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.api.gateway.fetches import get_version_id
 from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY
-from joulefed.coordinator.api.gateway.replies import ReplyCallback
+from joulefed.coordinator.api.gateway.replies import PUSHES_PER_TURN, ReplyCallback
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY
 from joulefed.coordinator.state.rounds import build_model_terms, build_round_status
 from joulefed.coordinator.worker.views import ViewTracker
@@ -120,9 +120,12 @@ class RoundWatches:
         previous_reply = replace(reply, precision_bits=max(reply.precision_bits, SLICED_BITS), models=())
         previous_message = msgspec.Raw(encode_message(previous_reply))
         # A watch that started during the read needs another.
-        for watch in [
-            item for item in self._due if item.started_at_s < tracker.current_at_s or not is_available
-        ]:
+        watches = [item for item in self._due if item.started_at_s < tracker.current_at_s or not is_available]
+        for number, watch in enumerate(watches, 1):
+            if number % PUSHES_PER_TURN == 0:
+                await asyncio.sleep(0)
+            if watch not in self._due:  # Its stream has subscribed again meanwhile.
+                continue
             self._due.remove(watch)
             is_answerable = is_available and watch.request.min_version <= status.version
             failure = self._find_denial(watch.sender) if is_answerable else UNAVAILABLE_REPLY
