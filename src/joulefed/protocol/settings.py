@@ -45,7 +45,7 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     min_cohort_size: PositiveCount = 1000  # At least so many gateways take part from a round's opening.
     link_bps: Positive = 1e9  # Of each replica's network link. Large batches are spread out to fit it.
     # Of a custom model: after this many versions without a lower validation loss, it returns to the best.
-    rest_after_versions: PositiveCount = 8
+    rest_after_versions: PositiveCount = 6
     force_rounds: bool = False  # Train from the newest version in every period, whatever its validation.
     hyperparameters: Hyperparameters = msgspec.field(default_factory=dict)  # For a custom trainer.
 

@@ -46,13 +46,10 @@ class VersionScore(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     loss: float
     loss_change: float | None = None  # Against the best version until then, on the same labels.
+    is_best: bool  # Whether it replaced that version, which takes a significant gain.
     label_count: int
     farm_count: int
     metrics: dict[str, float] = msgspec.field(default_factory=dict)  # The median over the farms.
-
-    @property
-    def is_improvement(self) -> bool:
-        return self.loss_change is None or self.loss_change < 0
 
 
 class TrainingState(msgspec.Struct, frozen=True, kw_only=True):

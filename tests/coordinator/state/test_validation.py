@@ -71,7 +71,17 @@ def test_model_stays_unvalidated_and_trains_without_enough_scores(figures):
 def test_score_waits_for_most_farms():
     farms = build_figures({1: 0.6}, 3).farms + build_figures({1: 0.6, 2: 0.5}, 3).farms
     assert validation.score_version(ValidationFigures(farms), 2, 1) is None
-    assert validation.score_version(ValidationFigures(farms[1:]), 2, 1).is_improvement
+    assert validation.score_version(ValidationFigures(farms[1:]), 2, 1).is_best
+    state = validation.review_training(TrainingState(), ValidationFigures(farms[1:]), SETTINGS, 2)
+    assert state.best_version == 1
+    assert validation.review_training(state, ValidationFigures(farms[1:]), SETTINGS, 3).best_version == 2
+
+
+def test_gain_within_the_spread_of_the_farms_does_not_replace_the_best_version():
+    farms = tuple((build_gateway({1: 0.6, 2: loss}),) for loss in (0.58, 0.61) * 5)
+    score = validation.score_version(ValidationFigures(farms), 2, 1)
+    assert score.loss_change < 0 and not score.is_best
+    assert validation.score_version(ValidationFigures(farms * 10), 2, 1).is_best
 
 
 @pytest.mark.parametrize("honest_count", [2, 3, 9, 100])
@@ -84,6 +94,7 @@ def test_one_farm_with_many_gateways_cannot_reverse_the_result(honest_count, hon
     score = validation.score_version(ValidationFigures(tuple(farms)), 2, 1)
     assert score.loss_change == pytest.approx(honest_change, rel=0.5)
     assert score.loss == pytest.approx(0.6, abs=0.02)
+    assert score.is_best == (honest_change < 0)
     assert score.metrics == {"recall": 0.5}
 
 

@@ -59,7 +59,7 @@ def _print_history(rounds: list[RoundSummary]) -> None:
     if scores:
         print(
             f"The validation loss is on {scores[0].label_count} held-out labels of {scores[0].farm_count} "
-            "farm(s), with its change from the best earlier version."
+            "farm(s), with its change from the best earlier version. * marks a new best."
         )
 
 
@@ -68,7 +68,7 @@ def _format_score(score: VersionScore | None, metric_names: list[str]) -> list[o
         return [None] * (1 + len(metric_names))
     change = "" if score.loss_change is None else f" ({score.loss_change:+.2g})"
     metrics = [f"{score.metrics[name]:.3g}" if name in score.metrics else None for name in metric_names]
-    return [f"{score.loss:.4g}{change}", *metrics]
+    return [f"{score.loss:.4g}{change}{' *' * score.is_best}", *metrics]
 
 
 def _print_explanation(explanation: RoundExplanation) -> None:

@@ -1,8 +1,8 @@
 """The choice of a model's best version, and when it rests (journal/validation.md). No I/O.
 
-A version replaces the best one if the farms' mean loss on the same held-out labels is lower. After
-`rest_after_versions` without that, the best weights are republished. The model then rests, unless labels or
-settings have changed since they became the best.
+A version replaces the best one if the farms' mean loss on the same held-out labels is significantly lower.
+After `rest_after_versions` without that, the best weights are republished. The model then rests, unless
+labels or settings have changed since they became the best.
 """
 
 import math
@@ -32,6 +32,9 @@ MIN_LABEL_COUNT = 48  # Held out in the fleet. With fewer, a model is unvalidate
 MIN_FARM_COUNT = 3  # Of a score, unless the fleet has fewer: one farm is then never its median.
 CLIPPED_FARM_FRACTION = 0.1  # At each end, and at least one farm.
 MAX_WEIGHT_RATIO = 2.0  # To the median farm's label count.
+# Without this margin, the luckiest of many similar versions wins, and training goes on into overfitting.
+MIN_GAIN_STANDARD_ERRORS = 1.5
+MIN_NEWEST_FARM_FRACTION = 0.8  # The newest version's scores may still be arriving. Half suffices for others.
 MAX_SCORING_GATEWAY_COUNT = 1024
 _DIGEST_MODULUS = 2**48
 
@@ -95,7 +98,7 @@ def review_training(
         if score is None:
             continue
         state = replace(state, scores=(*state.scores, score)[-RECENT_VERSION_COUNT:])
-        if score.is_improvement and version != state.best_version:
+        if score.is_best and version != state.best_version:
             state = replace(state, best_version=version, input_digest=input_digest)
     return state
 
@@ -151,10 +154,15 @@ def score_version(figures: ValidationFigures, version: int, best_version: int | 
     weights = np.minimum(label_counts, MAX_WEIGHT_RATIO * np.median(label_counts))
     if weights.sum() < MIN_LABEL_COUNT:
         return None
-    loss_change = _compute_clipped_mean([result.loss_change for result in results], weights)
+    changes = _clip_extremes([result.loss_change for result in results])
+    loss_change = float(np.average(changes, weights=weights))
+    squared_deviation = np.square(weights * (changes - loss_change)).sum()
+    standard_error = math.sqrt(squared_deviation * len(results) / max(len(results) - 1, 1)) / weights.sum()
+    is_gain = bool(loss_change < -MIN_GAIN_STANDARD_ERRORS * standard_error)
     return VersionScore(
         version=version,
-        loss=_compute_clipped_mean([result.loss for result in results], weights),
+        loss=float(np.average(_clip_extremes([result.loss for result in results]), weights=weights)),
+        is_best=is_gain or version == compared_version,
         loss_change=None if version == compared_version else loss_change,
         label_count=int(weights.sum()),
         farm_count=len(results),
@@ -177,6 +185,8 @@ def _list_unscored_versions(
         for version in {item.version for validation in farm for item in validation.losses}
         if lowest_version <= version <= newest_version
     )
+    if farm_counts[newest_version] < MIN_NEWEST_FARM_FRACTION * len(figures.farms):
+        del farm_counts[newest_version]
     return sorted(version for version, count in farm_counts.items() if count > len(figures.farms) / 2)
 
 
@@ -199,12 +209,11 @@ def _merge_farm(farm: Sequence[Validation], version: int, compared_version: int)
     return _FarmResult(label_count, loss_sum / label_count, loss_change, metrics)
 
 
-def _compute_clipped_mean(values: Sequence[float], weights: Floats) -> float:
-    """Return the winsorized mean, which stays within the honest farms' range whatever one farm states."""
+def _clip_extremes(values: Sequence[float]) -> Floats:
+    """Winsorize `values`. They then stay within the honest farms' range, whatever one farm states."""
     clipped_count = min(math.ceil(CLIPPED_FARM_FRACTION * len(values)), (len(values) - 1) // 2)
     ordered = sorted(values)
-    clipped = np.clip(values, ordered[clipped_count], ordered[-1 - clipped_count])
-    return float(np.average(clipped, weights=weights))
+    return np.array(values, np.float64).clip(ordered[clipped_count], ordered[-1 - clipped_count])
 
 
 def _merge_metrics(results: Sequence[_FarmResult]) -> dict[str, float]:
