@@ -21,7 +21,7 @@ sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
 from tests.faults.injection.planted_bugs import PLANTED_BUGS
 from tests.faults.kinds import CLUSTER_KINDS, ETCD_KINDS, MEMBER_KINDS
 from tests.faults.runner import Result, run_schedule
-from tests.faults.schedules import add_dense_batches, create_schedule
+from tests.faults.schedules import add_cohorts, add_dense_batches, add_dithering, create_schedule
 from tests.faults.workload.core_bugs import CORE_BUGS
 
 
@@ -33,6 +33,10 @@ def run_seed(seed: int, options: argparse.Namespace) -> Result:
     setup = replace(schedule.setup, uses_disk_images=options.disk_images, planted_bug=options.planted_bug)
     if options.dense:
         setup = add_dense_batches(setup)
+    if options.dithered:
+        setup = add_dithering(setup)
+    if options.cohorts:
+        setup = add_cohorts(setup)
     try:
         result = uvloop.run(run_schedule(replace(schedule, setup=setup), directory))
     except Exception:
@@ -71,6 +75,8 @@ def main() -> None:
     parser.add_argument("--parallel", type=int, default=1, help="schedules at once; each uses two cores")
     parser.add_argument("--disk-images", action="store_true", help="one ext4 image per disk; needs root")
     parser.add_argument("--dense", action="store_true", help="dense batches, whose payloads expire")
+    parser.add_argument("--dithered", action="store_true", help="the same at one bit, sent at planned times")
+    parser.add_argument("--cohorts", action="store_true", help="24 farms, most of them on standby")
     parser.add_argument("--planted-bug", choices=[*PLANTED_BUGS, *CORE_BUGS], default="")
     parser.add_argument("--output-directory", type=Path, help="default: a new temporary directory")
     parser.add_argument("--keep", action="store_true", help="keep the files of passed schedules too")

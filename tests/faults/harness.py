@@ -58,6 +58,8 @@ class Setup(msgspec.Struct, frozen=True):
     policy: PolicyName = PolicyName.INCREMENTAL
     precision_bits: int = 4
     deadline_s: float = 450.0
+    quorum: int | None = None  # Default: a quarter of the sensors.
+    min_cohort_size: int = RoundSettings(quorum=1).min_cohort_size
     time_scale: float = 50.0
     parameter_count: int = 16384
     fleet: FleetShape = FleetShape()
@@ -98,6 +100,7 @@ class Harness:
         self.replicas: dict[str, Replica] = {}  # The members.
         self.machines: dict[str, Replica] = {}  # Also the removed replicas.
         self._setup = setup
+        self.has_small_quota = "segment_quota_bytes" in setup.replica_overrides  # So payloads expire.
         self.network = Network(self._find_socket_owner)
         self.fleet = ScriptedFleet(
             cluster, history, setup.fleet, setup.seed, CORE_BUGS.get(setup.planted_bug, RoundCore)
@@ -241,7 +244,8 @@ async def record_outcomes(operator: OperatorClient, history: History) -> None:
 async def open_harness(directory: Path, setup: Setup) -> AsyncIterator[Harness]:
     """Yield a harness whose replicas are not started yet."""
     settings = RoundSettings(
-        quorum=setup.fleet.sensor_count // 4,
+        quorum=setup.quorum or setup.fleet.sensor_count // 4,
+        min_cohort_size=setup.min_cohort_size,
         period_s=setup.deadline_s,
         deadline_s=setup.deadline_s,
         policy=setup.policy,

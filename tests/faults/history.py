@@ -73,6 +73,7 @@ class MemberList(msgspec.Struct):
     names: list[str]
     requested_at_s: float = 0.0
     completed_at_s: float = float("inf")
+    payload_round_id: int = 0  # By then, the batches of earlier rounds may have expired for lack of space.
 
 
 class Pause(msgspec.Struct):

@@ -123,13 +123,17 @@ def count_outcomes(history: History) -> Counter:
                 counts[f"batches.{sender}_summed"] += len(exchange.request.members) > 1
             case ModelBlocks(steps=steps):
                 counts["fetches.steps" if steps else "fetches.other"] += 1
+                counts["fetches.dithered"] += any(step.precision_bits == 1 for step in steps)
             case Refused(refusals):
                 counts.update(f"updates.{refusal.reason}" for refusal in refusals)
             case Decisions(decisions):
+                counts["replies.with_batch_gap"] += exchange.reply.batch_gap_s > 0
                 counts["offers.received"] += len(exchange.reply.offers)
                 counts["offers.handed_over"] += len(exchange.request.hand_overs)
                 counts["offers.released"] += len(exchange.request.releases)
                 counts.update(f"decisions.{decision.reason.name.lower()}" for decision in decisions)
+    statuses = (getattr(exchange.reply, "status", None) for exchange in history.exchanges)
+    counts["rounds.with_cohort"] = len({status.round_id for status in statuses if status and status.cohort})
     for sensor in history.device_sensors.values():
         jobs = {job.round_id: job.state for _, job in sensor.job_statuses if job.round_id}
         counts.update(f"device_jobs.{state.name.lower()}" for state in jobs.values())

@@ -58,10 +58,33 @@ def add_dense_batches(setup: Setup) -> Setup:
     return replace(
         setup,
         parameter_count=2**16,
-        precision_bits=4,  # The checker does not decode dithered steps.
+        precision_bits=4,
         fleet=replace(setup.fleet, dense_fraction=0.8),
         replica_overrides=setup.replica_overrides | {"segment_quota_bytes": 24 * 2**20},
     )
+
+
+def add_dithering(setup: Setup) -> Setup:
+    """Every update has the whole model, so batches and steps have one bit, and the plan holds the batches."""
+    setup = add_dense_batches(setup)
+    return replace(
+        setup,
+        precision_bits=1,
+        fleet=replace(setup.fleet, dense_fraction=1.0, declares_sensors=True),
+        replica_overrides=setup.replica_overrides | {"segment_quota_bytes": 8 * 2**20},
+    )
+
+
+def add_cohorts(setup: Setup) -> Setup:
+    """So many farms share so small a quorum that over half of them start each round on standby."""
+    fleet = replace(
+        setup.fleet,
+        sensor_count=480,
+        farm_count=24,
+        old_gateway_interval=4 * setup.fleet.old_gateway_interval,
+        declares_sensors=True,
+    )
+    return replace(setup, policy=PolicyName.INCREMENTAL, quorum=12, min_cohort_size=4, fleet=fleet)
 
 
 def create_schedule(seed: int, chosen_kinds: list[str] | None = None, replica_count: int = 3) -> Schedule:

@@ -11,7 +11,9 @@ from tests.faults.schedules import (
     SINGLE_UPDATE_SUMS_BYTES,
     Schedule,
     Step,
+    add_cohorts,
     add_dense_batches,
+    add_dithering,
     create_schedule,
 )
 from tests.faults.triggers import Trigger
@@ -41,6 +43,10 @@ SCHEDULES = {
             Step("kill_replica", Trigger.UPLOAD_PEAK, 0.5),
             Step("cut_all_power", Trigger.SEGMENT_WRITTEN, 0.5),
         ],
+    ),
+    "cohorts_with_dithered_batches": (
+        add_cohorts(add_dithering(QUICK_SETUP)),
+        [Step("kill_replica", Trigger.WAKE_STORM, 0.5), Step("cut_power", Trigger.SEGMENT_WRITTEN, 0.5)],
     ),
     "empty_disk": (
         replace(QUICK_SETUP, partition_count=1),
@@ -94,6 +100,9 @@ def test_promises_hold_and_rounds_resume(name, tmp_path):
     assert result.counts["offers.handed_over"] > 0 and result.counts["offers.released"] > 0
     if schedule.setup.fleet.dense_fraction:
         assert result.counts["payloads.written"] > 0
+    if schedule.setup.fleet.declares_sensors:
+        assert result.counts["rounds.with_cohort"] > 0 and result.counts["replies.with_batch_gap"] > 0
+        assert result.counts["batches.script_1_bits"] > 0 and result.counts["fetches.dithered"] > 0
     if schedule.setup.max_inline_sums_bytes:
         assert result.counts["batches.committed_staged"] > 0
         assert result.counts["plans.compressed"] > 0

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from joulefed.protocol.messages import Batch
 from joulefed.protocol.settings import ModelLayout
+from tests.faults.checker.dithering import decode_dithered, encode_dithered
 from tests.faults.checker.steps import decode_levels
 
 
@@ -14,6 +15,10 @@ def decode_batch(batch: Batch, layout: ModelLayout) -> tuple[np.ndarray, np.ndar
     if batch.precision_bits == 32:
         sums = np.frombuffer(batch.sums, "<f4").reshape(-1, layout.block_size)
         return np.frombuffer(batch.blocks, "<u4"), np.frombuffer(batch.weights, "<f8"), sums
+    if batch.precision_bits == 1:
+        sums = decode_dithered(batch.sums, layout.block_count * layout.block_size)
+        weights = np.full(layout.block_count, sum(member.weight for member in batch.members))
+        return np.arange(layout.block_count), weights, sums.reshape(-1, layout.block_size)
     content = zstandard.decompress(batch.sums)
     count = 8 * len(content) // (128 + layout.block_size * batch.precision_bits)
     sums = decode_levels(content[12 * count :], count, layout.block_size, batch.precision_bits)
@@ -48,6 +53,12 @@ def encode_rounded_batch(batch: Batch, layout: ModelLayout, precision_bits: int,
     arrays = (weights, np.diff(blocks, prepend=0).astype("<u4"), scales)
     content = b"".join(map(np.ndarray.tobytes, arrays)) + marker + bytes(levels[len(marker) :].tolist())
     return replace(batch, blocks=b"", weights=b"", sums=_store_frame(content), precision_bits=precision_bits)
+
+
+def encode_dithered_batch(batch: Batch, marker: bytes) -> Batch:
+    """Dither the dense float32 `batch`, with `marker` as the seed, which stays readable."""
+    content = encode_dithered(np.frombuffer(batch.sums, "<f4"), marker)
+    return replace(batch, blocks=b"", weights=b"", sums=_store_frame(content), precision_bits=1)
 
 
 def _store_frame(content: bytes) -> bytes:

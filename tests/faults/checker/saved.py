@@ -10,12 +10,14 @@ from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelLayout
 from tests.faults.checker.batches import decode_batch
+from tests.faults.checker.dithering import is_dithered_step
 from tests.faults.checker.evidence import Evidence, Violation
 from tests.faults.checker.steps import round_step
 from tests.faults.history import MemberList
 from tests.faults.markers import find_markers
 
 _TOLERANCE = 1e-6  # float32 rounding. One missing update changes its blocks by about 1e-2.
+_MIN_DITHERED_VALUE_COUNT = 2**15
 
 
 def check_majority_sync(evidence: Evidence) -> Iterator[Violation]:
@@ -45,6 +47,7 @@ def check_majority_sync(evidence: Evidence) -> Iterator[Violation]:
                 is_due = upload.acknowledged_at_s < item.completed_at_s < float("inf")
                 if (
                     is_due
+                    and upload.batch.round_id >= item.payload_round_id
                     and not evidence.may_expire(upload.batch, item.completed_at_s)
                     and not _is_on_majority(item, times_s, item.completed_at_s)
                 ):
@@ -97,11 +100,22 @@ def check_versions(evidence: Evidence) -> Iterator[Violation]:
         uploads = (upload for upload in evidence.acknowledged if upload.batch.round_id == outcome.round_id)
         farm_ids = [upload.attempts[0].farm_id for upload in uploads]
         average = compute_average(batches, farm_ids, outcome.farm_count, history.layout)
-        expected = base + round_step(average, history.settings.precision_bits, outcome.round_id).ravel()
         actual = np.frombuffer(history.models[outcome.version], "<f4")
+        if history.settings.precision_bits == 1 and _is_round_dense(batches, history.layout):
+            if not is_dithered_step(actual.astype(float) - base, average.ravel()):
+                yield Violation("saved.wrong_version", f"{subject} does not code the recomputed average")
+            continue
+        expected = base + round_step(average, history.settings.precision_bits, outcome.round_id).ravel()
         if not np.allclose(actual, expected, rtol=_TOLERANCE, atol=_TOLERANCE):
             error = np.abs(actual - expected).max()
             yield Violation("saved.wrong_version", f"{subject} differs from the recomputation by {error:g}")
+
+
+def _is_round_dense(batches: list[Batch], layout: ModelLayout) -> bool:
+    """Whether the model is large enough for dithering, and each of one or more batches has all of it."""
+    if not batches or layout.block_count * layout.block_size < _MIN_DITHERED_VALUE_COUNT:
+        return False
+    return all(len(decode_batch(batch, layout)[0]) == layout.block_count for batch in batches)
 
 
 def compute_average(

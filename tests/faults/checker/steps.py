@@ -6,13 +6,14 @@ from blake3 import blake3
 
 from joulefed.protocol.messages import FetchModel, ModelBlocks
 from joulefed.protocol.settings import ModelLayout
+from tests.faults.checker.dithering import decode_dithered
 
 
 def round_step(average: np.ndarray, precision_bits: int, round_id: int) -> np.ndarray:
     """Return what round `round_id` adds to its base version, given the average update of each block."""
     if precision_bits == 32:
         return average
-    if precision_bits == 1:  # The checked histories have slices, which such a round rounds to 4 bits.
+    if precision_bits == 1:  # A round with slices. `is_dithered_step` checks one without.
         precision_bits = 4
     step, limit = average.astype(np.float32), 2 ** (precision_bits - 1) - 1
     draws = np.frombuffer(blake3(b"step %d" % round_id).digest(2 * step.size), "<u2").reshape(step.shape)
@@ -51,5 +52,11 @@ def decode_fetch(
     values = reply.values or b"".join(known_blocks[base_version, block] for block in blocks)
     rows = np.frombuffer(values, "<f4").reshape(len(blocks), layout.block_size)
     for step in reply.steps:
-        rows = rows + decode_levels(zstandard.decompress(step.data), *rows.shape, step.precision_bits)
+        if step.block_count:
+            change = np.zeros((layout.block_count, layout.block_size), np.float32)
+            chunk = change[step.first_block : step.first_block + step.block_count]
+            chunk[:] = decode_dithered(step.data, chunk.size).reshape(chunk.shape)
+            rows = rows + change[blocks]
+        else:
+            rows = rows + decode_levels(zstandard.decompress(step.data), *rows.shape, step.precision_bits)
     return {block: row.tobytes() for block, row in zip(blocks, rows, strict=True)}

@@ -37,7 +37,7 @@ async def add_lying_farm(fault: Fault) -> None:
         for number in range(2 * history.settings.quorum)
     ]
     gateway = LyingGateway(
-        fleet.context, gateway_id, fleet.add_client(farm_id, gateway_id), sensors, takes_offers=True
+        fleet.context, farm_id, gateway_id, fleet.add_client(farm_id, gateway_id), sensors, takes_offers=True
     )
     gateway.withholds_updates = fault.generator.random() < 0.5
     fault.harness.log_event(f"{farm_id} has withholds_updates={gateway.withholds_updates}")

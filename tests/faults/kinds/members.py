@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import time
 
+from joulefed.audit.auditor import RemoteLog
 from joulefed.errors import InputError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.membership import MemberState
@@ -33,7 +34,7 @@ async def add_replica(fault: Fault) -> None:
     harness.replicas[replica.name] = replica
     replica.start()
     await _interrupt_each_step(fault, replica, MemberState.ACTIVE)
-    change.completed_at_s = time.monotonic()
+    await _complete_change(fault, change)
     await harness.wait_until_ready(*harness.replicas)
     with replica.keep_paused():
         await asyncio.to_thread(replica.disk.save_copy)
@@ -51,7 +52,7 @@ async def remove_replica(fault: Fault) -> None:
     await retry_until_available(lambda: harness.operator.remove_replica(replica.name))
     await _interrupt_each_step(fault, replica, None)
     harness.replicas.pop(replica.name, None)
-    change.completed_at_s = time.monotonic()
+    await _complete_change(fault, change)
     await harness.wait_until_ready(*harness.replicas)
 
 
@@ -103,6 +104,13 @@ async def return_to_pilot(fault: Fault) -> None:
         pilot.start()
         await asyncio.sleep(2 * disks.STALE_MAJORITY_S + fault.duration_s)
         await processes.start_in_random_order(fault, [item for item in members if item is not pilot])
+
+
+async def _complete_change(fault: Fault, change: MemberList) -> None:
+    change.completed_at_s = time.monotonic()
+    if fault.harness.has_small_quota:
+        view = await retry_until_available(RemoteLog(fault.harness.operator).read_view)
+        change.payload_round_id = max(head.payload_round_id for head in view.heads)
 
 
 async def _interrupt_each_step(fault: Fault, replica: Replica, last_state: MemberState | None) -> None:

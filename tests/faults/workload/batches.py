@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from joulefed.protocol.messages import Batch, Member
 from joulefed.protocol.settings import ModelLayout
-from tests.faults.checker.batches import encode_rounded_batch
+from tests.faults.checker.batches import encode_dithered_batch, encode_rounded_batch
 from tests.faults.markers import create_marker
 
 _OWN_BLOCK_COUNT = 3
@@ -42,7 +42,9 @@ class BatchFactory:
         marker = batch.sums[:8]
         if self._precision_bits == 32 or marker[4] % 4 == 0:
             return batch
-        return encode_rounded_batch(batch, self._layout, self._precision_bits, marker)
+        if self._precision_bits == 1 and self._dense_fraction == 1:
+            return encode_dithered_batch(batch, marker)
+        return encode_rounded_batch(batch, self._layout, max(self._precision_bits, 4), marker)
 
     def _create_float32_batch(
         self, round_id: int, base_version: int, sensor_ids: Sequence[str], weight: float | None = None

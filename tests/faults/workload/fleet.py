@@ -29,6 +29,8 @@ class FleetShape(msgspec.Struct, frozen=True):
     old_gateway_interval: int = 4  # One in so many numbers no reports, and so takes no offers.
     is_erratic: bool = True  # False: gateways send only valid requests, and use the product's client.
     dense_fraction: float = 0.0  # Of the batches: every member has updated the whole model.
+    # Gateways that take offers declare their sensors and slices, and their round core times their batches.
+    declares_sensors: bool = False
 
 
 class ScriptedFleet:
@@ -45,6 +47,8 @@ class ScriptedFleet:
         self.context = FleetContext(
             history.layout, Clock(history.time_scale), generator, batches, shape.capacity, history, core_type
         )
+        self.context.declares_sensors = shape.declares_sensors
+        self.context.has_dense_slices = shape.dense_fraction == 1
         self._cluster = cluster
         self._history = history
         self._shape = shape
@@ -151,7 +155,7 @@ class ScriptedFleet:
         gateway_type = ErraticGateway if self._shape.is_erratic else WorkloadGateway
         client = self.add_client(farm_id, gateway_id, is_probing=variant != 2)
         self.context.gateways[gateway_id] = gateway_type(
-            self.context, gateway_id, client, sensors, takes_offers
+            self.context, farm_id, gateway_id, client, sensors, takes_offers
         )
         self.context.gateways[gateway_id].fetches_steps = variant != 0
 

@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Coroutine, Iterator
 from dataclasses import dataclass, field
 
+import numpy as np
 from msgspec.structs import replace
 
 from joulefed.clock import Clock
@@ -45,6 +46,7 @@ _EARLY_WAKE_S = 1.5  # Before the opening.
 _ROAMING_PROBABILITY = 0.1  # The sensor tries any gateway of its farm first.
 _LOST_JOB_REPLY_PROBABILITY = 0.03  # The sensor then asks again, at any gateway of its farm.
 _RETRY_DELAY_S = 5.0
+_SLICE_BLOCK_COUNT = 4
 
 
 @dataclass
@@ -62,6 +64,8 @@ class FleetContext:
     tasks: set[asyncio.Task] = field(default_factory=set)
     errors: list[BaseException] = field(default_factory=list)
     drops_updates: bool = False
+    declares_sensors: bool = False
+    has_dense_slices: bool = False
 
     def start_task(self, coroutine: Coroutine) -> asyncio.Task:
         task = asyncio.create_task(coroutine)
@@ -105,6 +109,7 @@ class WorkloadGateway(ScriptedGateway):
     def __init__(
         self,
         context: FleetContext,
+        farm_id: str,
         gateway_id: str,
         client: ProbingClient | ProductClient,
         sensors: list[ScriptedSensor],
@@ -113,7 +118,9 @@ class WorkloadGateway(ScriptedGateway):
         super().__init__(SuspendableClient(client), context.layout)
         self.context = context
         self._sensors = sensors
+        self.farm_id = farm_id
         self.gateway_id = gateway_id
+        self.declares_sensors = context.declares_sensors and takes_offers
         self.relay = CoreRelay(self) if takes_offers else DirectRelay(self)
         self._reporter: asyncio.Task | None = None
         self._access_gateway = self  # The gateway through which the sensors check in.
@@ -121,17 +128,34 @@ class WorkloadGateway(ScriptedGateway):
             0,
             *(context.generator.randrange(context.layout.block_count // 4) for _ in range(3)),
         )
+        if context.has_dense_slices:
+            self._block_gaps = (0,) * context.layout.block_count
         self._version_ids = [0]  # Of the versions whose `_block_gaps` were fetched.
         self.version = self._round_id = 0
         self._finished_sensors: dict[tuple[int, int], list[str]] = defaultdict(list)
         self._has_work = asyncio.Event()
         self._registration_lock, self._crash_lock = asyncio.Lock(), asyncio.Lock()
 
+    def create_profile(self, capacity: int) -> GatewayProfile:
+        profile = GatewayProfile(capacity, 4, JOB_CPU_S)
+        if not self.declares_sensors:
+            return profile
+        layout = self.context.layout
+        farm_gateways = (item for item in self.context.gateways.values() if item.farm_id == self.farm_id)
+        return replace(
+            profile,
+            sensor_count=sum(len(gateway._sensors) for gateway in farm_gateways),
+            slice_parameter_count=self._count_slice_blocks() * layout.block_size,
+        )
+
+    def _count_slice_blocks(self) -> int:
+        return self.context.layout.block_count if self.context.has_dense_slices else _SLICE_BLOCK_COUNT
+
     async def register(self, capacity: int) -> Declare:
         """Like the daemon, use one connection at a time: concurrent ones keep outdating each other."""
         async with self._registration_lock:
             relay = self.relay  # A crash must not pass this connection to the next process.
-            declaration = await self.declare_profile(GatewayProfile(capacity, 4, JOB_CPU_S))
+            declaration = await self.declare_profile(self.create_profile(capacity))
             relay.record_declaration(declaration)
             self._declaration = declaration
             return declaration
@@ -196,6 +220,7 @@ class WorkloadGateway(ScriptedGateway):
             base_ids = self.context.generator.choice((self._version_ids, self._version_ids[-1:]))
             base_id = self.context.generator.choice(base_ids)
             request = FetchModel(min_version, block_gaps=self._block_gaps, base_id=base_id)
+            request = replace(request, accepts_chunks=self.context.has_dense_slices)
         reply = await self.client.send_request(request)
         if isinstance(reply, ModelBlocks) and reply.block_count == len(self._block_gaps):
             self._version_ids.append(reply.version_id)
@@ -225,8 +250,12 @@ class WorkloadGateway(ScriptedGateway):
                     self.queue_update(batch.round_id, batch.base_version, member.sensor_id)
 
     def queue_update(self, round_id: int, version: int, sensor_id: str) -> None:
-        self._finished_sensors[round_id, version].append(sensor_id)
-        self._has_work.set()
+        if self.declares_sensors:
+            blocks = np.arange(self._count_slice_blocks(), dtype="<u4").tobytes()
+            self.relay.record_update(round_id, version, sensor_id, blocks)
+        else:
+            self._finished_sensors[round_id, version].append(sensor_id)
+            self._has_work.set()
 
     async def pace_requests(self, has_work: asyncio.Event) -> AsyncIterator[set[asyncio.Task]]:
         """Yield the requests in flight whenever the caller may add to them."""

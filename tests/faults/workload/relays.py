@@ -11,11 +11,11 @@ from joulefed.protocol.messages import (
     Decision,
     Decisions,
     Declare,
-    GatewayProfile,
     LostJob,
     RoundStatus,
 )
-from tests.faults.workload.sensor import JOB_CPU_S, ScriptedSensor
+from joulefed.runtime.tasks import gather_or_cancel
+from tests.faults.workload.sensor import ScriptedSensor
 
 if TYPE_CHECKING:
     from tests.faults.workload.gateway import WorkloadGateway
@@ -71,12 +71,14 @@ class CoreRelay:
     def __init__(self, gateway: "WorkloadGateway") -> None:
         self._gateway = gateway
         self._clock = clock = gateway.context.clock
-        profile = GatewayProfile(gateway.context.capacity, 4, JOB_CPU_S)
+        profile = gateway.create_profile(gateway.context.capacity)
         self.core = gateway.context.core_type(
-            gateway.gateway_id, profile, _BACKHAUL_TIMEOUT_S * clock.time_scale
+            gateway.gateway_id, profile, _BACKHAUL_TIMEOUT_S * clock.time_scale, gateway.farm_id
         )
         self.has_crashed = False
         self._has_changed = asyncio.Event()
+        self._may_seal = asyncio.Event()
+        self._upload_count = 0  # In flight.
 
     def record_declaration(self, declaration: Declare) -> None:
         self.core.profile = declaration.profile
@@ -85,6 +87,7 @@ class CoreRelay:
 
     def record_status(self, status: RoundStatus) -> None:
         self.core.record_status(status, self._clock.get_time())
+        self._may_seal.set()
         self._has_changed.set()
 
     def record_upload(self, round_id: int, sensor_id: str, is_lost: bool) -> None:
@@ -93,6 +96,11 @@ class CoreRelay:
         else:
             self.core.record_upload(sensor_id)
         self._has_changed.set()
+        self._may_seal.set()
+
+    def record_update(self, round_id: int, version: int, sensor_id: str, blocks: bytes) -> None:
+        self.core.record_update(round_id, version, sensor_id, blocks)
+        self._may_seal.set()
 
     async def answer_sensor(self, sensor: ScriptedSensor) -> tuple[Decision, RoundStatus]:
         if self.has_crashed:
@@ -102,14 +110,39 @@ class CoreRelay:
         return self.core.answer_check_in(sensor.create_check_in(now_s), now_s), self.core.view.status
 
     async def send_reports(self) -> None:
+        """Also send the batches of the updates that `record_update` has passed to the core."""
+        await gather_or_cancel(self._send_reports(), self._send_batches())
+
+    async def _send_reports(self) -> None:
         while True:
             self._has_changed.clear()
             if (report := self.core.take_report(self._clock.get_time())) is None:
-                delay_s = (self.core.get_report_time() - self._clock.get_time()) / self._clock.time_scale
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(max(delay_s, 0.002) if delay_s < math.inf else None):
-                        await self._has_changed.wait()
+                await self._wait_for_event(self._has_changed, self.core.get_report_time())
             elif isinstance(reply := await self._gateway.send_check_ins(report), Decisions):
                 self.core.record_reply(reply, self._clock.get_time())
+                self._may_seal.set()
             else:
                 self.core.record_failure(reply.detail, is_rejected=True)
+
+    async def _send_batches(self) -> None:
+        batch_bytes = self.core.profile.slice_parameter_count // 8
+        while True:
+            self._may_seal.clear()
+            due_s = self.core.get_seal_time([batch_bytes] * self._upload_count)
+            if due_s > self._clock.get_time():
+                await self._wait_for_event(self._may_seal, due_s)
+                continue
+            for group in self.core.take_update_groups(self._clock.get_time()):
+                self._upload_count += 1
+                upload = self._gateway.context.start_task(self._gateway.upload_updates(*group))
+                upload.add_done_callback(self._finish_upload)
+
+    def _finish_upload(self, _: asyncio.Task) -> None:
+        self._upload_count -= 1
+        self._may_seal.set()
+
+    async def _wait_for_event(self, event: asyncio.Event, due_s: float) -> None:
+        delay_s = (due_s - self._clock.get_time()) / self._clock.time_scale
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(max(delay_s, 0.002) if delay_s < math.inf else None):
+                await event.wait()
