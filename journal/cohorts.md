@@ -31,7 +31,7 @@ Simulated, a tenth of `platform` with a tenth of the links, 1 bit per parameter,
 | 14 | 0.20 | 11.9 to 18.7 | 0.40 to 0.50 | 3.5 to 4.3 |
 
 The first guess, 4, was too small: a gateway's radio channel limits it to about one job a second. The simulator's coordinator has no CPU, whose use
-grows with the fraction, so the factor is 7. Without a cohort, and with the replicas' link modelled, rounds took 12 to 42 s and 7 to 57 requests per gateway.
+grows with the fraction, so the factor is 7.
 
 ## Coverage
 
@@ -43,8 +43,8 @@ Simulated, a twentieth of `platform`, 96 rounds.
 | rotation alone | 53.4% | 100% | 49 to 60 |
 | with calls | 53.4% | 100% | 25 to 36 |
 
-A small farm's few sensors often wake too late for a short round, and it gets only ten turns a day. In a fleet with many farms of one or two sensors, 24 of
-200 had not trained after 23 rounds of rotation, and 3 with calls.
+A small farm's few sensors often wake too late for a short round, and it gets only ten turns a day. In a fleet with many farms of one or two sensors, 15 of
+200 had not trained after 30 rounds of rotation, and 2 with calls.
 
 ## What failed on real processes
 

@@ -13,7 +13,7 @@ Batches that queued at the coordinator looked like lost jobs, so the planner ass
 | Reports carry the finished jobs, and the leader asks for the batches once they reach the quorum | Not built. It adds a report's interval, a commit, a swap and a status to 40,000 gateways to every round: 1.5 s or more. Offloads are predictable, and their losses are reported already. |
 | Every gateway sends at the target | The round ends once the replicas' link has drained: 63.5 s against 52.7 s with a free link, in a simulated fleet whose batches take 15 s of it. |
 | Leads that are spread at random over the draining time | 58.4 s on a twelfth of `dense_million` at 4 bits, and 50.5 s at 1 bit. |
-| The longest leads for the smallest farms | Chosen: 55.9 s and 49.9 s, and 4 to 9% less energy. They run out of jobs early anyway, and the plan prefers the gateways that give fuller batches. |
+| The longest leads for the smallest farms | Chosen: 55.9 s and 49.9 s, and up to 9% less energy. They run out of jobs early anyway, and the plan prefers the gateways that give fuller batches. |
 
 A lead and the upload's duration simply add to the gateway's latency. The ranking, the target and the terms then stagger the work with no further rule.
 
@@ -32,4 +32,6 @@ All figures are simulated, on a twelfth to a tenth of `platform`, unless stated.
 - **One partition hid a livelock.** Real processes with three partitions took 37 and 58 s where the simulator took 16. With partitions in the simulator it took 40 to 47 s.
   When cores are idle, a peer's forecast of 1.5 s ago promises jobs 1.5 s sooner than the own ones, so each partition left the last jobs to the others. Shares are now
   taken a job's duration later, which gave 14.7 to 17.4 s. Computing them from the own previous forecast as well gained about 0.3 s for 2% more jobs, and was dropped.
+- **A hold that was too long could not be shortened.** With the standby reports of the last round missing, a cohort seemed nearly empty, the target was late, and on real
+  processes batches left after 85 s. A gateway without terms, or with an unusually late target, now reports again after half of the elapsed time.
 - **The download of version 0 as a first estimate of the uplink** was rejected on paper: when a whole fleet fetches, it measures the coordinator.

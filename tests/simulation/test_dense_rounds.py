@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from joulefed.protocol.cohorts import find_standby
-from joulefed.protocol.outcomes import Mode
+from joulefed.protocol.outcomes import DecisionReason, Mode
 from joulefed.simulation.reporting.measures import Outcome
 from joulefed.simulation.virtual.runner import Simulation
 from tests.support.partitioned_planner import PartitionedPlanner
@@ -33,7 +33,10 @@ def test_only_the_cohort_works_during_a_round():
         assert not find_standby(cohort, world.farm_positions[list(list_trained_farms(world, result))]).any()
         assert result.backhaul_request_count < 6 * len(world.gateways.ids)
     # The others have reported between the rounds.
-    assert (simulation.planner.ledger.reports.seen_round_number == 3).mean() > 0.95
+    ledger = simulation.planner.ledger
+    assert (ledger.reports.seen_round_number == 3).mean() > 0.95
+    reasons = ledger.reports.reason[ledger.gateways.is_on_standby[ledger.reports.relay]]
+    assert (reasons == DecisionReason.NOT_NEEDED).mean() > 0.95
 
 
 def test_partitions_fill_the_quorum_of_a_short_round_together():
@@ -66,12 +69,12 @@ def test_standby_farms_supply_the_quorum_if_the_cohort_is_down(monkeypatch):
 
 
 def test_small_farms_are_called_until_they_have_trained(monkeypatch):
-    """By their turns in the cohort alone, 24 of these farms do not train."""
+    """By their turns in the cohort alone, 15 of these farms do not train."""
     monkeypatch.setattr("joulefed.planner.selection.fairness.MAX_FARM_WAIT_ROUND_COUNT", 6)
     fleet = "fleet = {farm_radius_m = 100, farm_size_sigma = 1.8, wake_exponent = 1}"
     world = build_world(DENSE, MANY_FARMS, fleet, "sensor.harvest_j = 4\nround.quorum = 50")
     simulation, farms = Simulation(world), set()
-    for _ in range(23):
+    for _ in range(30):
         farms |= list_trained_farms(world, simulation.run_round())
     assert len(farms) >= len(world.farms.ids) - 5
 

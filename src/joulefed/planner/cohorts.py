@@ -10,7 +10,6 @@ import numpy as np
 
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.types import Mask, PartitionForecast
-from joulefed.protocol.cohorts import find_standby
 from joulefed.protocol.messages import Cohort
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.protocol.settings import RoundSettings
@@ -61,8 +60,8 @@ def choose_cohort(
     )
 
 
-def find_active_farms(ledger: Ledger, cohort: Cohort | None, is_called: Mask) -> Mask:
-    """Return which farms have a gateway that is in `cohort`, is called or has reported in the round."""
+def find_active_farms(ledger: Ledger, is_called: Mask) -> Mask:
+    """Return which farms have a gateway that is in the cohort, is called or has reported in the round."""
     table = ledger.gateways
-    is_active = is_called | table.takes_offers | (~find_standby(cohort, table.position) if cohort else True)
+    is_active = is_called | ~table.is_on_standby
     return np.bincount(table.farm + 1, is_active, ledger.farms.row_count + 1)[1:] > 0

@@ -85,6 +85,10 @@ class Selector:
             if ledger.spec is None:
                 add_returning_sensors(state, sensors, now_s)
         if not (state and ledger.spec and is_open):
+            if state and state.spec.cohort:
+                is_deferred = ledger.gateways.is_on_standby[reports.rows["gateway"]]
+                is_deferred &= ledger.reports.woke_at_s[sensors] < state.limit_at_s
+                decisions["reason"][is_deferred] = DecisionReason.NOT_NEEDED.value
             return Plan(decisions[:0], decisions, called=self._call_overdue_gateways(senders))
 
         snapshot = self._get_snapshot(state, now_s, senders, len(sensors))

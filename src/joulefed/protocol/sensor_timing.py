@@ -29,6 +29,7 @@ MAX_DOWNLOAD_WAIT_S = 2 * REQUEST_LEAD_S  # Of a local job, behind the uploads t
 # Airtime on an idle channel is otherwise lost, so there an upload ranks as this fraction of its airtime.
 # The fraction rises to 1 at a backlog of REQUEST_LEAD_S.
 IDLE_PRIORITY_SCALE = 0.65
+MIN_HOLD_CHECK_INTERVAL_S = 4.5
 DURATION_MARGIN = 1.25  # A job should start this multiple of its duration before the round closes.
 
 
@@ -60,3 +61,8 @@ def increase_retry_delay(delay_s: SecondsT, charge: SecondsT | float = 1.0) -> S
 def compute_upload_timeout(airtime_s: SecondsT) -> SecondsT:
     """Return the time from the start of a reservation until its upload, if silent, counts as lost."""
     return 1.5 * airtime_s + UPLOAD_IDLE_TIMEOUT_S
+
+
+def compute_hold_check_interval(elapsed_s: SecondsT) -> SecondsT:
+    """Return how soon a gateway reports again, so that a wrong forecast holds its batch at most that long."""
+    return cast(SecondsT, np.maximum(elapsed_s / 2, MIN_HOLD_CHECK_INTERVAL_S))

@@ -104,6 +104,13 @@ def test_large_batch_waits_only_for_the_jobs_that_end_by_its_hold():
     assert core.get_seal_time([]) == 6.0
 
 
+@pytest.mark.parametrize(("now_s", "hold_s", "report_at_s"), [(1, 90, 5.5), (20, 70, 30), (20, 12, math.inf)])
+def test_gateway_without_terms_asks_again_during_a_long_hold(now_s, hold_s, report_at_s):
+    driver = Driver()
+    driver.exchange_report(now_s, now_s, hold_s=hold_s, batch_gap_s=3.0)
+    assert driver.core.get_report_time() == report_at_s
+
+
 def test_lost_job_does_not_delay_a_large_batch():
     core = start_large_batches("ab")
     core.record_update(5, 0, "a", BLOCKS)

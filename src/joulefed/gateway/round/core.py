@@ -57,6 +57,7 @@ from joulefed.protocol.messages import (
     RoundStatus,
 )
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from joulefed.protocol.sensor_timing import compute_hold_check_interval
 
 IDLE_REPORT_INTERVAL_S = 10.0  # Between rounds. It also keeps the last report out of the way of the fetch.
 MAX_UNAFFORDABLE_COUNT = 3  # After this many offers in a row, the gateway is running out of work.
@@ -135,6 +136,7 @@ class RoundCore:
             return
         self._releases |= {Release(previous.round_id, sensor_id): None for sensor_id in self._plan.offers}
         self._release_undelivered_jobs(previous.round_id, sorted(self._plan.assigned_ids))
+        self._relay.discard_closed_exchanges(now_s)
         was_on_standby = self._plan.is_on_standby
         self._plan = self._create_plan()
         if is_open:
@@ -316,6 +318,10 @@ class RoundCore:
             plan.queues.success_rate = terms.success_rate
             self._report_at_s = origin_s + min(terms.report_after_s, terms.report_within_s)
             self._report_by_s = origin_s + terms.report_within_s
+        elif reply.batch_gap_s:
+            check_at_s = origin_s + float(compute_hold_check_interval(origin_s - view.opens_at_s))
+            if check_at_s < plan.batches.hold_until_s - self.profile.job_cpu_s:
+                self._report_by_s = check_at_s
         for sensor_id in assigned_ids:
             if reply.batch_gap_s and sensor_id not in plan.assigned_ids:  # Its poll will book it.
                 plan.batches.record_job(sensor_id, origin_s + self.profile.job_cpu_s)

@@ -139,6 +139,10 @@ class CheckInRelay:
         while self.get_due_time() <= now_s and not self._is_awaited(self._urgent[0], now_s):
             heapq.heappop(self._urgent)
 
+    def discard_closed_exchanges(self, now_s: float) -> None:
+        """Have no report fall due for the polls of a round that has closed."""
+        self._urgent = sorted(item for item in self._urgent if not self.has_round_closed(item, now_s))
+
     def take_check_ins(self, now_s: float) -> list[CheckIn]:
         """Return the check-ins of a report that is sent at `now_s`."""
         exchanges: list[Exchange] = []

@@ -73,15 +73,13 @@ class RoundState:
     def record_senders(self, senders: Indexes) -> None:
         """A report in an open round ends its farm's standby."""
         if not self.contacts.table.is_active[senders].all():
-            self.arrivals.record_joins(self._find_active_sensors(senders))
+            self.arrivals.record_joins(self._find_active_sensors())
 
-    def _find_active_sensors(self, senders: Indexes | None = None) -> Mask:
+    def _find_active_sensors(self) -> Mask:
         """Update which gateways take part in the round, and return which sensors do."""
         ledger, table = self.ledger, self.contacts.table
-        table.is_active |= self.history.gateways.called_round_number == ledger.round_number
-        if senders is not None:
-            table.is_active[senders] = True
-        is_farm_active = find_active_farms(ledger, self.spec.cohort, table.is_active)
+        is_called = self.history.gateways.called_round_number == ledger.round_number
+        is_farm_active = find_active_farms(ledger, is_called)
         table.is_active[:] = np.append(is_farm_active, True)[ledger.gateways.farm]
         is_active: Mask = is_farm_active[ledger.sensors.farm]
         return is_active
@@ -108,7 +106,7 @@ class RoundState:
         old_count, sensor_count = self.sensors.row_count, self.ledger.sensors.row_count
         old_gateway_count = self.contacts.table.row_count
         self.contacts.table.ensure_rows(self.ledger.gateways.row_count)
-        self.contacts.table.is_active[old_gateway_count:] = self.spec.cohort is None
+        self.contacts.table.is_active[old_gateway_count:] = True
         if old_count < sensor_count:
             self.arrivals.table.ensure_rows(sensor_count)
             self.sensors.ensure_rows(sensor_count)

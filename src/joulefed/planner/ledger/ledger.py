@@ -46,6 +46,7 @@ from joulefed.planner.types import (
     Reports,
     RoundSpec,
 )
+from joulefed.protocol.cohorts import find_standby
 from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.messages import SensorProfile
 from joulefed.protocol.outcomes import DecisionReason, Mode
@@ -184,9 +185,10 @@ class Ledger:
         vars(self).pop("_sensors_by_farm", None)
 
     @cached_property
-    def _sensors_by_farm(self) -> list[Indexes]:
+    def _sensors_by_farm(self) -> tuple[Indexes, list[int]]:
+        """All sensors in the order of their farms, and the offset of each farm's first."""
         ends = np.bincount(self.sensors.farm, minlength=self.farms.row_count).cumsum()
-        return np.split(self.sensors.farm.argsort(), ends)
+        return self.sensors.farm.argsort(kind="stable"), [0, *ends.tolist()]
 
     # Rounds
 
@@ -199,6 +201,9 @@ class Ledger:
         self.gateways.previous_job_count[:] = self.gateways.job_count
         self.gateways.job_count[:], self.gateways.takes_offers[:] = 0, False
         self.gateways.hold_until_s[:] = 0.0
+        self.gateways.is_on_standby[:] = (
+            find_standby(spec.cohort, self.gateways.position) if spec.cohort else False
+        )
 
     def end_round(self, is_published: bool) -> None:
         """End the round, if there is one. Its offers can still be resolved."""
@@ -312,6 +317,8 @@ class Ledger:
         table, senders, numbers = self.gateways, reports.senders, reports.report_numbers
         table.write_rows(np.append(senders, reports.rows["gateway"]), contact_at_s=now_s)
         table.write_rows(senders, takes_offers=reports.takes_offers)
+        if self.spec:
+            table.write_rows(np.append(senders, reports.rows["gateway"]), is_on_standby=False)
         if not len(numbers):
             return
         reconnected = senders[numbers >> SEQUENCE_BITS > table.report_number[senders] >> SEQUENCE_BITS]
@@ -480,10 +487,11 @@ class Ledger:
 
     def find_held_offers(self, holders: Indexes) -> Indexes:
         """Return the sensors, in order, with an offer at one of `holders`. It reads only their farms."""
-        if not len(holders):
-            return holders
+        if not (len(holders) and (self.jobs.phase == JobPhase.OFFERED.value).any()):
+            return holders[:0]
         farms = set(self.gateways.farm[holders].tolist())
-        sensors = np.concatenate([self._sensors_by_farm[farm] for farm in farms])
+        order, offsets = self._sensors_by_farm
+        sensors = np.concatenate([order[offsets[farm] : offsets[farm + 1]] for farm in farms])
         sensors = sensors[self.jobs.phase[sensors] == JobPhase.OFFERED.value]
         is_holder = np.bincount(holders, minlength=self.gateways.row_count) > 0
         return np.sort(sensors[is_holder[self.jobs.holder[sensors]]])

@@ -44,6 +44,9 @@ class GatewayTable(Table):
     previous_numbered_at_s: Floats = add_column("f8", -np.inf)  # That report was sent after this time.
     hold_until_s: Floats = add_column("f8", 0.0)  # The latest that it was told. It explains late updates.
     takes_offers: Mask = add_column("?", False)  # As its last report in the newest round said.
+    is_on_standby: Mask = add_column(
+        "?", False
+    )  # Outside the newest round's cohort, and silent in that round.
 
     def count_free_slots(self) -> Indexes:
         """Return how many more offloads each gateway may be assigned in this round."""

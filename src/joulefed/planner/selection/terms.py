@@ -17,10 +17,12 @@ from joulefed.planner.arrays import build_records
 from joulefed.planner.selection.forecast import Forecast
 from joulefed.planner.selection.offers import OfferPlanner
 from joulefed.planner.types import HOLD_DTYPE, TERMS_DTYPE, Floats, Indexes, Records
+from joulefed.protocol.sensor_timing import compute_hold_check_interval
 
 # Reports start at the first of these intervals, which grows with the elapsed time. It is then the second
 # times the time until the target, and at least the third times the whole round.
 FIRST_REPORT_S, REPORT_FRACTION, MIN_REPORT_FRACTION, REPORT_GROWTH = 4.5, 0.4, 0.12, 3.0
+LATE_TARGET_RATIO = 1.25  # To the last round's delay.
 LAST_REPORT_DELAY_S = 4.5  # After the target, so that the last reports do not compete with the publication.
 # Gateways hold updates for this part of the expected round, if a reply could not shorten the hold in time.
 HOLD_FRACTION, HOLD_MARGIN_S = 0.8, 0.5
@@ -43,6 +45,10 @@ class Terms:
             REPORT_FRACTION * remaining_s, MIN_REPORT_FRACTION * state.get_elapsed_time(end_at_s)
         )
         interval_s = min(interval_s, FIRST_REPORT_S + REPORT_GROWTH * elapsed_s)
+        # Only a reply can shorten the hold of a large batch, so an unusually late target is checked often.
+        is_late = state.get_elapsed_time(end_at_s) > LATE_TARGET_RATIO * (state.statistics.close_delay_s or 0)
+        if is_late and forecast.tally.progress.transfers.is_large.any():
+            interval_s = min(interval_s, float(compute_hold_check_interval(elapsed_s)))
         if interval_s > remaining_s - forecast.tally.progress.queues.tail_s.min():  # No job could follow.
             interval_s = max(interval_s, remaining_s + min(LAST_REPORT_DELAY_S, interval_s))
         if elapsed_s < window_s:  # Once it ends, the offers of absent sensors can go to others.

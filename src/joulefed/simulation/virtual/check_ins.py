@@ -85,6 +85,7 @@ class CheckInRelay:
         forwarder.receive_terms(senders, self._send_replies(batch, repair), plan.terms)
         if len(plan.holds):  # A large batch waits for the booked jobs.
             self._holders.has_terms = True
+            forwarder.schedule_hold_checks(plan.holds, planned_s)
             jobs = plan.assignments.compress(plan.assignments["mode"] == Mode.OFFLOAD.value)
             self._holders.queues.expect_jobs(
                 jobs["sensor"], jobs["gateway"], forwarder.received_s[jobs["gateway"]]

@@ -8,7 +8,7 @@ from joulefed.gateway.round.core import IDLE_REPORT_INTERVAL_S
 from joulefed.planner.types import SEQUENCE_BITS, Floats, Indexes, Mask, Records, Reports
 from joulefed.protocol import cohorts
 from joulefed.protocol.messages import Cohort
-from joulefed.protocol.sensor_timing import choose_poll_time
+from joulefed.protocol.sensor_timing import choose_poll_time, compute_hold_check_interval
 from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, EVENT_BYTES, VirtualBackhaul
 from joulefed.simulation.virtual.hand_overs import OfferHolders
 from joulefed.simulation.virtual.queues import BatchIntervals, GatewayQueue, Requests
@@ -127,6 +127,14 @@ class ReportForwarder:
         idle_s = received_s + IDLE_REPORT_INTERVAL_S
         self.report_at_s[gateways] = np.where(is_open, terms["report_at_s"], idle_s)
         self._report_by_s[gateways] = np.where(is_open, terms["report_by_s"], np.inf)
+
+    def schedule_hold_checks(self, holds: Records, planned_s: float) -> None:
+        """`holds` (HOLD_DTYPE) are in the replies that `receive_terms` has just recorded."""
+        gateways = holds["gateway"]
+        check_at_s = planned_s + compute_hold_check_interval(planned_s - self._intervals.opened_s)
+        is_due = check_at_s < holds["hold_until_s"] - self._world.gateways.job_cpu_s[gateways]
+        is_due &= (self._report_by_s[gateways] == np.inf) & (self._closed_s[gateways] == np.inf)
+        self._report_by_s[gateways[is_due]] = check_at_s
 
     def release_offers(self, sensors: Indexes, released_s: Floats) -> None:
         """Have each gateway release its offers for `sensors` at its `released_s`, and report that."""
