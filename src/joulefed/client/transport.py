@@ -10,13 +10,15 @@ from joulefed.client.stream import Stream, StreamObserver
 from joulefed.config import TlsFiles
 from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import decode_reply, encode_message
+from joulefed.protocol.compression import compress_bytes, decompress_bytes, is_compressed
 from joulefed.protocol.endpoints import (
     GATEWAY_PATH,
     GENERATION_HEADER,
+    MAX_STREAM_REPLY_BYTES,
     MAX_STREAM_REQUEST_BYTES,
     STREAM_PROTOCOL_NAME,
 )
-from joulefed.protocol.messages import Batch, Reply, Request, WatchRound
+from joulefed.protocol.messages import Batch, CheckIns, Reply, Request, WatchRound
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.tls import create_client_context
 
@@ -28,6 +30,13 @@ POST_TIMEOUT_S = 120.0
 
 def fits_stream(request: Request, size_bytes: int) -> bool:
     return size_bytes <= (MAX_STREAM_BATCH_BYTES if isinstance(request, Batch) else MAX_STREAM_REQUEST_BYTES)
+
+
+def _decompress_reply(reply: memoryview) -> bytes:
+    try:
+        return decompress_bytes(reply, MAX_STREAM_REPLY_BYTES)
+    except ValueError as error:
+        raise msgspec.DecodeError(str(error)) from error
 
 
 class GatewayTransport:
@@ -89,7 +98,10 @@ class GatewayTransport:
     ) -> bytes | memoryview:
         message = encode_message(request)
         if fits_stream(request, len(message)):
-            return await self.open_stream(worker_url).exchange(message, timeout_s)
+            if isinstance(request, CheckIns):  # Even an empty one, so that its offers are compressed.
+                message = compress_bytes(message)
+            reply = await self.open_stream(worker_url).exchange(message, timeout_s)
+            return _decompress_reply(reply) if is_compressed(reply) else reply
         url, headers = worker_url + GATEWAY_PATH, {GENERATION_HEADER: str(self.observer.member_generation)}
         status, content = await send_http_request(
             self._session, url, timeout_s or POST_TIMEOUT_S, message, headers=headers

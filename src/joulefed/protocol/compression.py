@@ -31,6 +31,11 @@ def compress_bytes(*sections: bytes, has_repetitions: bool = True) -> bytes:
     return b"".join(chunks)
 
 
+def is_compressed(data: bytes | memoryview) -> bool:
+    """No MessagePack map starts like a frame."""
+    return data[: len(zstandard.FRAME_HEADER)] == zstandard.FRAME_HEADER
+
+
 def read_content_size(data: bytes) -> int:
     """Return the size that the frame's header states, or -1 if there is none."""
     try:
@@ -39,7 +44,7 @@ def read_content_size(data: bytes) -> int:
         return -1
 
 
-def decompress_bytes(data: bytes, max_bytes: int) -> bytes:
+def decompress_bytes(data: bytes | memoryview, max_bytes: int) -> bytes:
     """Return the content of one frame. Raises ValueError, before allocating, if it exceeds `max_bytes`."""
     try:
         decompressor = _idle_decompressors.pop()

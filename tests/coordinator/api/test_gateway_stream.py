@@ -3,6 +3,8 @@ from itertools import pairwise
 from unittest.mock import Mock
 
 import numpy as np
+import pytest
+import zstandard
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -10,7 +12,7 @@ from joulefed.coordinator.api.gateway.replies import CHUNK_BYTES, ModelSelection
 from joulefed.coordinator.api.gateway.stream import MAX_UNSENT_REPLY_COUNT, GatewayStream
 from joulefed.protocol.codec import decode_reply
 from joulefed.protocol.endpoints import MAX_STREAM_REQUEST_BYTES
-from joulefed.protocol.messages import Expired, ModelBlocks
+from joulefed.protocol.messages import Expired, ModelBlocks, Rejected
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.runtime.frames import FRAME_HEADER, HEADER_BYTES
 
@@ -81,3 +83,24 @@ def test_gateway_that_reads_no_replies_loses_its_stream():
     connection.transport.abort.assert_not_called()
     connection.send_request(MAX_UNSENT_REPLY_COUNT)(Expired())
     connection.transport.abort.assert_called_once()
+
+
+def test_only_a_compressed_request_gets_a_compressed_reply():
+    connection, reply = Connection(), Rejected(ErrorCode.MALFORMED, "x" * 1000)
+    for message in (b"request", zstandard.compress(b"request")):
+        connection.stream.data_received(FRAME_HEADER.pack(1, len(message)) + message)
+    for message, send_reply in connection.requests:
+        assert message == b"request"
+        send_reply(reply)
+    plain, compressed = (call.args[0][HEADER_BYTES:] for call in connection.transport.write.call_args_list)
+    assert decode_reply(plain) == decode_reply(zstandard.decompress(compressed)) == reply
+
+
+@pytest.mark.parametrize(
+    "message", [zstandard.compress(bytes(MAX_STREAM_REQUEST_BYTES + 1)), zstandard.compress(b"request")[:-1]]
+)
+def test_oversized_or_truncated_compressed_request_is_rejected(message):
+    connection = Connection()
+    connection.stream.data_received(FRAME_HEADER.pack(7, len(message)) + message)
+    ((request_id, reply),) = connection.read_replies()
+    assert (request_id, reply.code, connection.requests) == (7, ErrorCode.MALFORMED, [])

@@ -13,8 +13,11 @@ from joulefed.coordinator.api.gateway.link_pacing import ModelTransfer, has_queu
 from joulefed.coordinator.api.gateway.replies import CHUNK_BYTES, ModelReply, ReplyCallback, ServiceReply
 from joulefed.coordinator.api.gateway.service import MAX_REQUESTS_PER_GATEWAY, build_size_rejection
 from joulefed.protocol.codec import encode_message
+from joulefed.protocol.compression import compress_bytes, decompress_bytes, is_compressed
 from joulefed.protocol.endpoints import MAX_STREAM_REPLY_BYTES, MAX_STREAM_REQUEST_BYTES
 from joulefed.protocol.membership import Membership
+from joulefed.protocol.messages import Rejected
+from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.streams import MEMBERS_ID, NOTICE_ID
 from joulefed.runtime.frames import FRAME_HEADER, FrameProtocol
 from joulefed.runtime.http import split_chunks
@@ -22,6 +25,7 @@ from joulefed.storage.pilot_marker import compute_clock_offset
 
 # A gateway that sends requests and reads no replies loses its stream.
 MAX_UNSENT_REPLY_COUNT = 4 * MAX_REQUESTS_PER_GATEWAY
+MIN_COMPRESSED_BYTES = 400  # A shorter reply has few rows, and hardly shrinks.
 
 
 class GatewayStream(FrameProtocol):
@@ -66,8 +70,20 @@ class GatewayStream(FrameProtocol):
             self.member_generation = int.from_bytes(message[:8], "little")
             self.record_stored_generation(int.from_bytes(message[8:16], "little"))
             self.clock_offset_s = compute_clock_offset(int.from_bytes(message[16:24], "little"))
+        elif is_compressed(message):
+            self._submit_compressed(request_id, message)
         else:
             self._submit_message(message, partial(self._send_reply, request_id), self)
+
+    def _submit_compressed(self, request_id: int, frame: memoryview) -> None:
+        """The sender of a compressed request accepts a compressed reply."""
+        try:
+            message = decompress_bytes(frame, self.max_request_bytes)
+        except ValueError as error:
+            self._send_reply(request_id, Rejected(ErrorCode.MALFORMED, str(error)))
+            return
+        send_reply = partial(self._send_reply, request_id, may_compress=True)
+        self._submit_message(memoryview(message), send_reply, self)
 
     def send_notice(self, message: bytes) -> None:
         self.send_frame(NOTICE_ID, message)
@@ -80,7 +96,7 @@ class GatewayStream(FrameProtocol):
     def handle_oversized_message(self, request_id: int, size_bytes: int) -> None:
         self._send_reply(request_id, build_size_rejection(size_bytes, self.max_request_bytes))
 
-    def _send_reply(self, request_id: int, reply: ServiceReply) -> None:
+    def _send_reply(self, request_id: int, reply: ServiceReply, may_compress: bool = False) -> None:
         if isinstance(reply, ModelReply):
             self._count_unsent_reply()
             start_sending = partial(self._send_model, request_id, reply)
@@ -89,7 +105,10 @@ class GatewayStream(FrameProtocol):
                 ModelTransfer(start_sending, is_queued, reply.estimated_bytes, reply.is_urgent)
             )
         else:
-            self.send_frame(request_id, encode_message(reply))
+            message = encode_message(reply)
+            if may_compress and len(message) >= MIN_COMPRESSED_BYTES:
+                message = compress_bytes(message)
+            self.send_frame(request_id, message)
 
     def send_frame(self, request_id: int, message: bytes) -> None:
         frame = FRAME_HEADER.pack(request_id, len(message)) + message
