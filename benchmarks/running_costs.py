@@ -1,30 +1,45 @@
 """Bytes that one round stores on a replica and moves over the farms' backhauls, on real processes.
 
+By default, a generator acts as the gateways of the reference fleet. With `--daemons`, that many `gateway run`
+processes train the example network instead, each for a farm of the mean size.
+
 The figures are those of the last round. The keepalives between rounds are measured for `IDLE_S`, and
 extrapolated to the rest of the period.
 """
 
 import argparse
 import asyncio
+import os
 import time
 from collections import Counter
-from functools import cache
+from collections.abc import Awaitable, Callable
+from contextlib import ExitStack
+from functools import cache, partial
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import numpy as np
 from msgspec.structs import replace
 
 from joulefed.client.stream import KEEPALIVE_OPTIONS
 from joulefed.deployment.specification import choose_batch_interval, choose_partition_count
-from load.command_line import parse_count, run_benchmark
+from joulefed.errors import JoulefedError
+from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.settings import RoundSettings
+from load.command_line import parse_count, report_progress, run_benchmark
+from load.daemons import run_gateway
+from load.dense_gateway import SharingGateway
 from load.farm_round import StormGateway
 from load.farms import scale_reference_fleet
 from load.fleet import connect_fleet
-from load.storm import measure_round
+from load.storm import PhaseDurations, measure_round
 from load.testbed import Testbed, add_testbed_options, start_testbed
 from load.traffic import read_tcp_counters
 
 IDLE_S = 2 * KEEPALIVE_OPTIONS["TCP_KEEPIDLE"] + 2  # Two per stream.
 DAY_S = 86400
+SETTLE_S = 40.0  # After a round, for the fetches and the last reports of the daemons.
+MEAN_FARM_SIZE = 133
 HEADER_BYTES = 52  # IPv4, and TCP with timestamps.
 SEGMENT_BYTES = 1448  # Loopback sends larger packets, so their number is raised by one per this many bytes.
 
@@ -38,10 +53,13 @@ async def _sample_counters(_: StormGateway, sample_time_s: float) -> dict:
     return _read_process_counters(sample_time_s)
 
 
-async def sum_traffic(testbed: Testbed, counters: dict) -> np.ndarray:
-    """Update `counters`, and return the gateways' sent bytes, received bytes and header bytes so far."""
-    for sample in await testbed.generators.call_actors(_sample_counters, time.monotonic()):
-        counters |= sample
+async def sample_generators(testbed: Testbed) -> dict:
+    samples = await testbed.generators.call_actors(_sample_counters, time.monotonic())
+    return {key: counters for sample in samples for key, counters in sample.items()}
+
+
+def sum_traffic(counters: dict) -> np.ndarray:
+    """Return the gateways' sent bytes, received bytes and header bytes so far."""
     sent_bytes, received_bytes, *packet_counts = np.sum(list(counters.values()), axis=0)
     packet_count = sum(packet_counts) + (sent_bytes + received_bytes) / SEGMENT_BYTES
     return np.array([sent_bytes, received_bytes, HEADER_BYTES * packet_count])
@@ -54,28 +72,33 @@ def sum_blob_sizes(testbed: Testbed, round_id: int) -> Counter:
     return sizes
 
 
-async def measure_running_costs(options: argparse.Namespace) -> dict:
-    scenario = scale_reference_fleet(options.sensors, options.seed)
-    settings = replace(
-        scenario.build_round_settings(), batch_interval_s=choose_batch_interval(options.sensors)
-    )
-    partition_count = choose_partition_count(options.sensors)
-    async with start_testbed(options, settings, scenario.model, partition_count) as testbed:
-        await connect_fleet(testbed, scenario, StormGateway)
-        for _ in range(options.rounds - 1):
-            await measure_round(testbed, StormGateway)
-        counters = {}
-        before_round = await sum_traffic(testbed, counters)
-        figures = await measure_round(testbed, StormGateway)
-        after_round = await sum_traffic(testbed, counters)
-        await asyncio.sleep(IDLE_S)
-        idle_bytes_per_s = (await sum_traffic(testbed, counters) - after_round) / IDLE_S
-        stored = sum_blob_sizes(testbed, figures["round_id"])
-        audit = await testbed.run_audit()
-    idle = idle_bytes_per_s * (settings.period_s - figures["round_delay_s"]) / scenario.farm_count
-    sent, received, headers = ((after_round - before_round) / scenario.farm_count + idle).tolist()
-    rounds_per_day = DAY_S / settings.period_s
+async def measure_period(
+    testbed: Testbed,
+    run_round: Callable[[], Awaitable[object]],
+    read_counters: Callable[[], Awaitable[dict]],
+    farm_count: int,
+    round_count: int,
+) -> dict:
+    counters = await read_counters()
+    totals = [sum_traffic(counters)]
+    for _ in range(round_count):
+        started_at_s = time.monotonic()
+        await run_round()
+        counters |= await read_counters()
+        totals.append(sum_traffic(counters))
+        report_progress(
+            f"bytes per farm (sent, received, headers): {(totals[-1] - totals[-2]) // farm_count}"
+        )
+    period_s = (await testbed.operator.get_status(include_replicas=False)).settings.period_s
+    idle_s = period_s - (time.monotonic() - started_at_s)
+    await asyncio.sleep(IDLE_S)
+    idle = (sum_traffic(counters | await read_counters()) - totals[-1]) * idle_s / IDLE_S / farm_count
+    sent, received, headers = ((totals[-1] - totals[-2]) / farm_count + idle).tolist()
+    (summary,) = await testbed.operator.list_rounds(1)
+    stored = sum_blob_sizes(testbed, summary.round_id)
+    rounds_per_day = DAY_S / period_s
     return {
+        "update_count": summary.update_count,
         "stored_bytes_per_round": stored.total(),
         "stored_bytes_by_kind": dict(stored),
         "model_bytes_per_year": stored["model"] * 365 * rounds_per_day,  # Without the periodic full copies.
@@ -84,15 +107,73 @@ async def measure_running_costs(options: argparse.Namespace) -> dict:
         "farm_idle_bytes_per_round": float(idle[:2].sum()),
         "farm_bytes_per_30_days": (sent + received) * 30 * rounds_per_day,
         "farm_header_bytes_per_30_days": headers * 30 * rounds_per_day,
-        "farm_request_count": figures["request_count"] / scenario.farm_count,
-        "round_delay_s": figures["round_delay_s"],
-        "audit": audit,
+        "audit": await testbed.run_audit(),
     }
+
+
+async def measure_generated_fleet(options: argparse.Namespace) -> dict:
+    scenario = scale_reference_fleet(options.sensors, options.seed)
+    gateway_type = StormGateway
+    if options.dense_parameters:
+        gateway_type = SharingGateway
+        model = replace(scenario.model, parameter_count=options.dense_parameters)
+        sensor = replace(scenario.sensor, slice_bytes=4 * options.dense_parameters)
+        scenario = replace(scenario, model=model, sensor=sensor)
+    settings = replace(
+        scenario.build_round_settings(), batch_interval_s=choose_batch_interval(options.sensors)
+    )
+    partition_count = choose_partition_count(options.sensors)
+    async with start_testbed(options, settings, scenario.model, partition_count) as testbed:
+        await connect_fleet(testbed, scenario, gateway_type)
+        run_round = partial(measure_round, testbed, gateway_type, durations=PhaseDurations(settle_s=1.0))
+        read_counters = partial(sample_generators, testbed)
+        return await measure_period(testbed, run_round, read_counters, scenario.farm_count, options.rounds)
+
+
+async def run_daemon_round(testbed: Testbed, read_counters: Callable[[], Awaitable[dict]]) -> None:
+    """Reads the counters every second, so that a connection that closes is counted."""
+    round_id, _ = await testbed.schedule_round()
+    while (summary := (await testbed.operator.list_rounds(1))[0]).round_id < round_id:
+        await read_counters()
+        await asyncio.sleep(1.0)
+    if summary.phase is not RoundPhase.PUBLISHED:
+        raise JoulefedError(f"round {round_id} did not publish: {summary}")
+    await asyncio.sleep(SETTLE_S)
+
+
+async def measure_daemons(options: argparse.Namespace) -> dict:
+    from load import daemon_farms  # It imports PyTorch.
+    from quality.synthetic_farms import generate_farms
+
+    os.environ["PYTHONPATH"] = str(Path(__file__).parent)
+    # The quorum is the reference fleet's per farm, so the privacy noise is that of a fleet of `--daemons`.
+    settings = RoundSettings(quorum=options.daemons * MEAN_FARM_SIZE // 4, force_rounds=True)
+    generator = np.random.default_rng(options.seed)
+    with TemporaryDirectory() as directory, ExitStack() as daemons:
+        model = daemon_farms.create_model(Path(directory))
+        async with start_testbed(options, settings, model, 1) as testbed:
+            configs = [
+                daemon_farms.enroll_farm(testbed.cluster, model, farm, generator)
+                for farm in generate_farms(options.daemons, options.seed, MEAN_FARM_SIZE)
+            ]
+            pids = {daemons.enter_context(run_gateway(config)).pid for config in configs}
+            await asyncio.sleep(SETTLE_S)
+            read_counters = partial(asyncio.to_thread, daemon_farms.read_daemon_counters, pids, {})
+            run_round = partial(run_daemon_round, testbed, read_counters)
+            return await measure_period(testbed, run_round, read_counters, options.daemons, options.rounds)
+
+
+async def measure_running_costs(options: argparse.Namespace) -> dict:
+    return await (measure_daemons(options) if options.daemons else measure_generated_fleet(options))
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--sensors", type=parse_count, default=40_000)
+    parser.add_argument(
+        "--dense-parameters", type=parse_count, help="every sensor trains a model of this size"
+    )
+    parser.add_argument("--daemons", type=parse_count, help="number of farms; requires PyTorch and ss")
     parser.add_argument("--rounds", type=parse_count, default=3)
     parser.add_argument("--seed", type=parse_count, default=1)
     add_testbed_options(parser)
