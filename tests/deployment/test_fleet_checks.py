@@ -57,3 +57,8 @@ def test_noise_that_leaves_too_little_signal_and_gateways_without_noise_are_repo
     assert "hardly learn" in list_details(3.5, 3.5, None)
     assert list_details(*[3.5] * 9) == list_details(3.5, None, None) == list_details() == ""
     assert "add no noise" in list_details(None, protocol_version=3)
+
+
+def test_gateway_that_clips_heavily_is_a_problem(describe_fleet):
+    _, problems = describe_fleet(GatewayLoad("barn", 60, 0, last_contact_s=5.0, is_clipping=True))
+    assert problems == ["heavily clipped updates"]

@@ -69,6 +69,28 @@ async def test_doctor_fails_from_the_third_failed_job_until_one_succeeds(farm, m
     await wait_until(lambda: not check_jobs(gateway._config))
 
 
+async def test_doctor_warns_while_most_updates_are_clipped_heavily(farm, monkeypatch):
+    monkeypatch.setattr("joulefed.gateway.health.CHECK_INTERVAL_S", 0.05)
+    farm.enroll_sensors(*"abcdef")
+    gateway = await farm.start_gateway()
+
+    async def upload_updates(sensor_ids, value):
+        for sensor_id in sensor_ids:
+            farm.coordinator.assign_job(sensor_id, Mode.LOCAL)
+            await send_request(farm.open_channel(sensor_id), create_update(value), JobStatus)
+
+    await upload_updates("abc", 5.0)
+    await wait_until(lambda: check_jobs(gateway._config))
+    assert "16 times round.clip_norm=10" in check_jobs(gateway._config)[0].detail
+    await wait_until(
+        lambda: any(
+            getattr(item, "health", None) and item.health.is_clipping for item in farm.coordinator.requests
+        )
+    )
+    await upload_updates("def", 0.4)
+    await wait_until(lambda: not check_jobs(gateway._config))
+
+
 def test_trainer_process_starts_without_a_writable_directory(monkeypatch):
     def raise_error():
         raise OSError(errno.EROFS, "Read-only file system")

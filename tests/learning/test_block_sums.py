@@ -9,6 +9,7 @@ from joulefed.learning.aggregation import Update, build_batch, clip_update
 from joulefed.learning.block_sums import decode_block_sums, round_batch
 from joulefed.learning.tensors import get_table
 from joulefed.learning.validation import find_batch_errors
+from joulefed.protocol.codec import encode_message
 from joulefed.protocol.settings import ModelLayout, ModelSettings, RoundSettings
 from tests.faults.checker.batches import decode_batch
 
@@ -77,3 +78,65 @@ def test_rounded_batch_has_the_same_limits(change_content, message):
     errors = find_batch_errors([batch, changed, replace(batch, blocks=b"data")], MODEL, SETTINGS)
     assert errors.keys() == {1, 2}
     assert message in errors[1]
+
+
+DENSE_LAYOUT = ModelLayout(256, 256)
+DENSE_MODEL = create_model(DENSE_LAYOUT)
+
+
+def create_dense_batch(signal_norm, noise_std=0.0, seed=0):
+    """The signal is in a single value, the worst case for the bound of one block."""
+    delta = noise_std * np.random.default_rng(seed).standard_normal((256, 256), np.float32)
+    delta[3, 5] += signal_norm
+    updates = {name: Update(np.arange(256, dtype=np.uint32), delta, 0.7) for name in "abc"}
+    return replace(build_batch(1, 0, updates), noise_std=noise_std)
+
+
+@pytest.mark.parametrize("noise_std", [0.0, 0.001, 0.1])
+@pytest.mark.parametrize("bits", [1, 4, 8, 32])
+def test_dense_batch_at_the_clip_norm_is_valid_and_keeps_its_length(noise_std, bits):
+    for seed in range(5):
+        batch = create_dense_batch(10.0, noise_std, seed)
+        coded = round_batch(batch, get_table(DENSE_LAYOUT), bits, 10.0)
+        assert find_batch_errors([coded], DENSE_MODEL, SETTINGS) == {}
+        exact, decoded = (decode_block_sums(item, DENSE_LAYOUT) for item in (batch, coded))
+        np.testing.assert_allclose(decoded.weights, exact.weights)
+        assert np.vdot(decoded.sums, exact.sums) / np.vdot(exact.sums, exact.sums) == pytest.approx(
+            1, abs=0.02
+        )
+
+
+def test_dense_batch_takes_one_bit_per_value_and_slices_keep_four():
+    batch = create_dense_batch(1.0, 0.01)
+    assert len(encode_message(round_batch(batch, get_table(DENSE_LAYOUT), 1, 10.0))) < 256 * 256 / 8 + 200
+    for sliced, layout in (
+        (create_batch(0, DENSE_LAYOUT, 0.01), DENSE_LAYOUT),
+        (create_batch(0, LAYOUT, 1), LAYOUT),
+    ):
+        assert round_batch(sliced, get_table(layout), 1, 10.0) == round_batch(
+            sliced, get_table(layout), 4, 10.0
+        )
+
+
+@pytest.mark.parametrize(
+    ("batch", "model", "message"),
+    [
+        (create_dense_batch(14.0), DENSE_MODEL, "clip_norm"),
+        (create_dense_batch(17.0, 0.1), DENSE_MODEL, "clip_norm"),
+        (replace(create_dense_batch(0.0, 0.1), noise_std=0.03), DENSE_MODEL, "clip_norm"),
+        (replace(create_dense_batch(0.0), noise_std=1e3), DENSE_MODEL, "noise_std=1000 exceeds"),
+        (create_dense_batch(0.0, 0.01), ModelSettings(parameter_count=2**16), "exceeds 0"),
+    ],
+)
+def test_dithered_batch_beyond_the_stated_limit_is_invalid(batch, model, message):
+    coded = round_batch(batch, get_table(DENSE_LAYOUT), 1, 10.0)
+    assert message in find_batch_errors([coded], model, SETTINGS)[0]
+
+
+def test_tiny_block_weight_cannot_raise_the_allowance_for_noise():
+    updates = {
+        "a": Update(np.uint32([0]), np.full((1, 5), 1e3, np.float32), 1e-6),
+        "b": Update(np.uint32([1]), np.zeros((1, 5), np.float32), 1000.0),
+    }
+    batch = replace(build_batch(1, 0, updates), noise_std=0.1)
+    assert "noised block's weight" in find_batch_errors([batch], MODEL, SETTINGS)[0]

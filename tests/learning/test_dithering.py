@@ -68,7 +68,7 @@ def test_mean_of_many_encodings_is_the_input_even_beside_an_outlier():
 @pytest.mark.parametrize("distribution", ["standard_normal", "laplace", "standard_cauchy"])
 @pytest.mark.parametrize(
     ("spacing_ratio", "max_bits", "max_error"),
-    [(BATCH_SPACING_RATIO, 1.03, 0.6), (STEP_SPACING_RATIO, 0.68, 1.6)],
+    [(BATCH_SPACING_RATIO, 1.0, 0.65), (STEP_SPACING_RATIO, 0.64, 1.85)],
 )
 def test_size_and_squared_error_do_not_depend_on_the_input(distribution, spacing_ratio, max_bits, max_error):
     values = getattr(np.random.default_rng(0), distribution)(size=2**17).astype(np.float32)

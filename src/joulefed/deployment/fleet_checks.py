@@ -171,5 +171,8 @@ def find_gateway_problems(gateway: GatewayLoad, is_restored: bool = False) -> It
         yield build_warning(f"under {LOW_DISK_BYTES // 2**20} MiB of free disk", fix)
     if gateway.broker_fault:
         yield build_warning("an MQTT fault", "run `joulefed doctor` there")
+    if gateway.is_clipping:
+        fix = "raise round.clip_norm, or lower the learning rate; `joulefed doctor` there names the tensor"
+        yield build_warning("heavily clipped updates", fix)
     if (policy := gateway.label_policy) and policy in LABEL_FAULTS:
         yield Finding("labels", Severity.WARNING, f"no labels ({LABEL_FAULTS[policy]})", POLICY_FIXES[policy])

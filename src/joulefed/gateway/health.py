@@ -106,6 +106,7 @@ class HealthMonitor:
         free_disk_bytes, fault = 0, self.fault_sources.get("broker", lambda: None)()
         with suppress(OSError):
             free_disk_bytes = shutil.disk_usage(self._config.data_directory).free
+        clipping_fault = self.fault_sources.get("updates", lambda: None)()
         cpu_load = os.getloadavg()[2] / (os.cpu_count() or 1)
         membership = MembershipCache(self._config).membership
         backhaul_bps, backhaul_rtt_s = self.estimate_link() or (None, None)
@@ -120,6 +121,7 @@ class HealthMonitor:
             backhaul_rtt_s,
             member_generation=membership.generation,
             signal_ratio=self.signal_ratio,
+            is_clipping=clipping_fault is not None and not self._declarer.withholds_results,
         )
 
     def _is_declaration_due(self) -> bool:
@@ -151,5 +153,5 @@ class HealthMonitor:
         return True
 
 
-def _list_conditions(health: GatewayHealth) -> tuple[bool, str | None]:
-    return health.free_disk_bytes < LOW_DISK_BYTES, health.broker_fault
+def _list_conditions(health: GatewayHealth) -> tuple[bool, str | None, bool]:
+    return health.free_disk_bytes < LOW_DISK_BYTES, health.broker_fault, health.is_clipping

@@ -35,7 +35,7 @@ from joulefed.protocol.settings import (
     PrecisionBits,
 )
 
-BATCH_SPACING_RATIO = 2.6  # One bit per value (journal/dense-coding.md).
+BATCH_SPACING_RATIO = 2.7  # One bit per value (journal/dense-coding.md).
 MAX_CACHED_VALUE_BYTES = 2**17  # A larger batch is cached as levels, which take a quarter of the memory.
 WEIGHT_DTYPE = np.dtype("<f8")
 _HEADER_BYTES = WEIGHT_DTYPE.itemsize + BLOCK_DTYPE.itemsize  # Per block of a rounded batch.
@@ -65,7 +65,10 @@ class _CodedSums(NamedTuple):
 def round_batch(
     batch: Batch, table: TensorTable | ModelLayout, precision_bits: PrecisionBits, clip_norm: float
 ) -> Batch:
-    """Return the float32 `batch` coded for a round at `precision_bits`. It is valid if `batch` is."""
+    """Return the float32 `batch` coded for a round at `precision_bits`. It is valid if `batch` is.
+
+    A layout stands for the table of a model without named tensors.
+    """
     if precision_bits == batch.precision_bits:
         return batch
     table = get_table(table) if isinstance(table, ModelLayout) else table

@@ -16,8 +16,8 @@ from joulefed.learning.tensors import TensorTable
 from joulefed.protocol.messages import Step
 from joulefed.protocol.settings import DITHERED_BITS, SLICED_BITS, ModelLayout
 
-STEP_SPACING_RATIO = 4.3  # 0.65 bits per value, since every gateway fetches it (journal/dense-coding.md).
-CHUNK_VALUE_COUNT = 2**17  # About 11 kB when dithered, which a slow link can repeat after a break.
+STEP_SPACING_RATIO = 4.6  # 0.63 bits per value, since every gateway fetches it (journal/dense-coding.md).
+CHUNK_VALUE_COUNT = 2**17  # About 10 kB when dithered, which a slow link can repeat after a break.
 
 
 def count_chunk_blocks(layout: ModelLayout) -> int:

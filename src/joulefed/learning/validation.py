@@ -17,7 +17,7 @@ from joulefed.protocol.messages import Batch
 from joulefed.protocol.settings import DITHERED_BITS, ModelSettings, RoundSettings
 from joulefed.protocol.tensors import STATISTIC_KINDS, TensorKind
 
-# A batch that was noised or dithered is not clipped again. Dithering lengthens it by a factor of 1.25.
+# A batch that was noised or dithered is not clipped again. Dithering lengthens it by a factor of 1.27.
 CODING_FACTOR = 1.35
 NOISE_MARGIN = 7.0  # Standard deviations. An honest batch exceeds it with a probability below 1e-10.
 STATISTIC_MARGIN = 1.0  # In units, for a statistic's noise and rounding.
@@ -84,11 +84,17 @@ def find_batch_errors(
     block_limits = factors[rows] * (
         clip_norm + block_noise_stds * (math.sqrt(layout.block_size) + NOISE_MARGIN)
     )
+    # A noised update's weight is a count. A far smaller one would inflate its block's allowance.
+    min_noised_weight = min(1.0, settings.max_weight)
     requirements = {
         "blocks is not strictly increasing": is_increasing,
         f"a block is out of range for block_count={layout.block_count}": blocks < layout.block_count,
         f"a block's weight is below {min_weight} or above the members' total": (
             (weights >= min_weight) & (weights <= total_weights[rows] * _WEIGHT_TOLERANCE)
+        ),
+        f"a noised block's weight is below {min_noised_weight:g}": (
+            (noise_stds[rows] == 0)
+            | (weights >= np.minimum(min_noised_weight, total_weights[rows] / _WEIGHT_TOLERANCE))
         ),
         f"sums are non-finite or exceed what clip_norm={clip_norm:g} allows": (
             is_batch_bounded[rows] & (weighted_squares / weights <= block_limits**2 * _SQUARED_NORM_TOLERANCE)

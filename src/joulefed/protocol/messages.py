@@ -77,6 +77,7 @@ class GatewayHealth(Row, frozen=True):
     backhaul_rtt_s: NonNegative | None = None
     member_generation: Counter | None = None  # Of the list in its bundle.
     signal_ratio: Positive | None = None  # Of all its batches together. None if it adds no noise.
+    is_clipping: bool = False  # Most of its updates far exceed `clip_norm`.
 
 
 class LossSums(Row, frozen=True):

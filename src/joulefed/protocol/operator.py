@@ -328,6 +328,7 @@ class GatewayLoad(Result, frozen=True):
     backhaul_rtt_s: float | None = None
     member_generation: int | None = None
     signal_ratio: float | None = None
+    is_clipping: bool = False
     protocol_version: int | None = None  # Of its newest `Connect`.
 
 

@@ -19,7 +19,7 @@ DITHERED_BITS: Final = (
     1  # Applies to dense arrays. A round at this precision rounds the others to SLICED_BITS.
 )
 SLICED_BITS: Final = 4
-DITHERED_STEP_BITS = 0.65
+DITHERED_STEP_BITS = 0.63
 RoundDuration = Annotated[float, Meta(ge=0.001, le=MAX_QUANTITY)]  # The planner divides by it.
 
 

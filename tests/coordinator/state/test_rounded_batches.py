@@ -5,7 +5,8 @@ from msgspec.structs import replace
 from joulefed.audit.auditor import audit_log
 from joulefed.learning.block_sums import round_batch
 from joulefed.learning.tensors import get_table
-from joulefed.protocol.messages import Accepted
+from joulefed.protocol.messages import Accepted, Connect
+from joulefed.protocol.tensors import Tensor, TensorKind
 from tests.support.memory_log import GATEWAY, MemoryLog, build_segment
 from tests.support.messages import MODEL, build_check_ins, build_constant_batch
 
@@ -60,3 +61,15 @@ def test_reply_has_the_shortest_hold_of_its_jobs(monkeypatch):
 
     monkeypatch.setattr(log.partition.planner, "build_plan", build_plan_with_holds)
     assert log.send_request(build_check_ins("abc")).hold_s == 7.0
+
+
+def test_gateway_of_0_4_0_is_refused_only_by_a_new_model_with_statistics():
+    log = MemoryLog()
+    shapes = {"n.running_var": (4,), "n.bias": (4,)}
+    log.control = replace(log.control, model=replace(MODEL, tensor_shapes=shapes))
+    assert log.send_request(Connect(MODEL.layout, 3)).tensors[1].is_absolute
+    kinds = {"n.running_var": TensorKind.VARIANCE}
+    log.control = replace(log.control, model=replace(MODEL, tensor_shapes=shapes, tensor_kinds=kinds))
+    assert "running statistics" in log.send_request(Connect(MODEL.layout, 3)).detail
+    expected = (Tensor("n.bias", (4,)), Tensor("n.running_var", (4,), TensorKind.VARIANCE))
+    assert log.send_request(Connect(MODEL.layout, 4)).tensors == expected

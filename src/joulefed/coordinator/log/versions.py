@@ -1,6 +1,7 @@
 """Stored versions: each is a full copy, or its predecessor plus a rounded step."""
 
 import asyncio
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from joulefed.coordinator.log.records import decode_stored
 from joulefed.learning.aggregation import Accumulator
 from joulefed.learning.steps import add_whole_step, compute_version, encode_step
 from joulefed.learning.tensors import TensorTable
+from joulefed.runtime.threads import run_computation
 from joulefed.storage.refs import BlobRef
 
 # Bounds the steps that one read adds up. The full copies cost 0.5 bits per parameter and version.
@@ -57,10 +59,14 @@ class VersionReader:
         )
         if precision_bits == 32:
             weights = (await self.read_model(base_ref)).get_weights()
-            weights = await asyncio.to_thread(compute_version, weights, sums, table, precision_bits, round_id)
+            weights = await run_computation(
+                partial(compute_version, weights, sums, table, precision_bits, round_id)
+            )
             return replace(model, values=weights.tobytes())
         base_weights = (await self.read_model(base_ref)).get_weights() if table.has_statistics else None
-        parts = await asyncio.to_thread(encode_step, sums, base_weights, table, precision_bits, round_id)
+        parts = await run_computation(
+            partial(encode_step, sums, base_weights, table, precision_bits, round_id)
+        )
         model = replace(model, step=StoredStep.pack_parts(base_ref, parts))
         if step_count := (base.step_count + 1) % FULL_COPY_INTERVAL:
             return replace(model, step_count=step_count)
