@@ -25,6 +25,7 @@ from joulefed.protocol.operator import FarmStatus, Fleet, GatewayLoad, ReplicaSt
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.quality import Outlier, OutlierCause, Quality
 from joulefed.protocol.settings import RoundSettings
+from joulefed.protocol.training import VersionScore
 from tests.support.browser import PHONE_VIEWPORT, check_page_fits_phone
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
 from tests.support.messages import build_check_ins
@@ -136,12 +137,25 @@ async def check_outlier_in_quarantine(page, client, monkeypatch):
         outlier_count=1,
         outliers=outliers,
     )
-    rounds = [replace(summary, quality=quality) for summary in await client.list_rounds()]
+    score = VersionScore(
+        version=1,
+        loss=0.61,
+        loss_change=-0.02,
+        is_best=True,
+        label_count=170,
+        farm_count=3,
+        metrics={"bias": 0.5},
+    )
+    rounds = [replace(summary, quality=quality, validation=score) for summary in await client.list_rounds()]
     monkeypatch.undo()
     monkeypatch.setattr(client, "list_rounds", AsyncMock(return_value=rounds))
     await client.quarantine_farm(HOSTILE_FARM_ID)
     await page.get_by_label("Filter farms").clear()
     await expect(page.locator("#fleet-loss")).to_contain_text("0.350 ± 0.020 on 900 observations")
+    await expect(page.locator("#validation")).to_contain_text(
+        "170 held-out labels of 3 farms, version 1: 0.6100"
+    )
+    await expect(page.locator("#validation")).to_be_visible()
     expected = ["in quarantine", "its loss stands out: 1.25 against 0.310"]
     await expect(page.locator("#farms .bad")).to_have_text(expected)
     await client.quarantine_farm("unconnected", force=True)

@@ -171,3 +171,23 @@ async def test_label_keys_outlive_restores_even_if_their_farms_do_not_connect_in
             for farm_id in ("kept", "lost"):
                 assert await declare_key(farm_id, 8, is_new=True) == UNKNOWN_KEY_ID
             assert (await declare_key("kept", 5), await declare_key("lost", 9, UNKNOWN_KEY_ID)) == (5, 9)
+
+
+async def test_pinned_weights_get_a_higher_number_after_a_restore(tmp_path):
+    with create_cluster(tmp_path / "cluster", replica_count=1) as cluster:
+        cluster.start()
+        async with OperatorClient(cluster.client_config) as operator:
+            await operator.wait_until_ready()
+            await operator.roll_back_model(0, is_pinned=True)
+            _, pinned_weights = await operator.fetch_model()
+        await run_round(cluster, tmp_path / "backup")
+        cluster.stop()
+        config = cluster.replica_configs["replica-1"]
+        shutil.rmtree(config.data_directory)
+        await asyncio.to_thread(restore_replica, config, tmp_path / "backup")
+        batch, _ = await run_round(cluster, tmp_path / "later_backup")
+        async with OperatorClient(cluster.client_config) as operator:
+            pinned_version = (await operator.get_status()).training.pinned_version
+            assert pinned_version == batch.base_version > 10**6
+            np.testing.assert_array_equal((await operator.fetch_model(pinned_version))[1], pinned_weights)
+        assert (await audit_cluster(cluster.client_config)).violations == []

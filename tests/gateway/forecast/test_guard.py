@@ -9,6 +9,7 @@ from joulefed.gateway.forecast.guard import choose_version
 from joulefed.gateway.forecast.page import render_forecast_page
 from joulefed.gateway.forecast.risk import Forecast
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
+from joulefed.gateway.store.kept_versions import Selection
 from joulefed.learning.series import Observations
 from joulefed.protocol.outcomes import RoundPhase
 from tests.support.gateway_farm import START_S, TRAINER, create_readings
@@ -36,6 +37,26 @@ def list_served_versions(logits, evidence):
         fitted, versions = choose_version(TRAINER, evidence, versions, create_model(version, logit))
         served.append(fitted.model.version)
     return served
+
+
+def test_rollback_is_followed_although_it_is_worse_and_later_versions_are_compared_with_it():
+    evidence = [create_evidence()]
+    _, versions = choose_version(TRAINER, evidence, None, create_model(1, -1.4))
+    served_versions = []
+    for version, logit in ((2, 1.0), (3, 0.9), (4, 12.0)):
+        fitted, versions = choose_version(
+            TRAINER, evidence, versions, create_model(version, logit), Selection(rollback_version=2)
+        )
+        served_versions.append(fitted.model.version)
+    assert served_versions == [2, 3, 3]
+
+
+def test_selected_version_is_served_unless_a_later_one_has_been():
+    selection = Selection(2, model=create_model(2, 12.0))
+    for shown_version, expected_version in ((1, 2), (3, 3)):
+        _, versions = choose_version(TRAINER, [], None, create_model(shown_version, -1.4))
+        fitted, _ = choose_version(TRAINER, [create_evidence()], versions, create_model(4, -1.4), selection)
+        assert fitted.model.version == expected_version
 
 
 @pytest.mark.parametrize("bad_logit", [12.0, np.nan])

@@ -52,6 +52,8 @@ def choose_scoring_modulus(gateway_count: int) -> int:
 
 
 def collect_validations(registry: Registry, control: Control, now_s: float) -> ValidationFigures:
+    if not control.model.is_validated:
+        return ValidationFigures()
     farms = []
     unscored_farm_count = 0
     label_digest = 0
