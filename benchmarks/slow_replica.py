@@ -25,7 +25,7 @@ from load.scenario_rounds import add_scenario_options, build_scenario, choose_ga
 from load.testbed import READY_TIMEOUT_S, Testbed, add_testbed_options, start_testbed
 
 HEALTHY_ROUND_COUNT = 3
-THROTTLE_PERIOD_S = 0.5
+THROTTLE_PERIOD_S = 0.1
 
 
 @asynccontextmanager
