@@ -42,6 +42,8 @@ def check_fetched_blocks(evidence: Evidence) -> Iterator[Violation]:
     versions = {exchange.reply.version_id: exchange.reply.version for exchange in exchanges}
     for exchange in sorted(exchanges, key=lambda item: item.received_at_s):
         version, base_version = exchange.reply.version, versions.get(exchange.request.base_id)
+        if reached_id := exchange.reply.reached_id:  # No reply may have named the number of that version.
+            version = versions.setdefault(reached_id, -reached_id)
         rows = decode_fetch(exchange.request, exchange.reply, layout, known_blocks, base_version)
         if any(known_blocks.setdefault((version, block), row) != row for block, row in rows.items()):
             detail = f"{exchange.replica} sent {exchange.gateway_id} other values for {version=}"
