@@ -3,6 +3,7 @@
 import asyncio
 import math
 import os
+import shutil
 from contextlib import AsyncExitStack, suppress
 
 import numpy as np
@@ -12,6 +13,8 @@ from msgspec.structs import asdict, replace
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.gateway import GatewayClient
 from joulefed.client.operator import OperatorClient
+from joulefed.deployment.access import revoke_serials
+from joulefed.deployment.backup import write_backup
 from joulefed.deployment.fleet_checks import check_fleet
 from joulefed.deployment.local import LocalCluster
 from joulefed.errors import InputError
@@ -114,6 +117,11 @@ class Deployment:
                 await asyncio.sleep(0.05)
         return status
 
+    async def pause_after_version(self, min_version):
+        await self.wait_for_status(lambda status: status.model_version >= min_version)
+        await self.operator.pause()
+        return (await self.wait_for_status(lambda status: status.phase.has_ended)).model_version
+
     async def wait_for_rest(self, after_version=0):
         status = await self.wait_for_status(
             lambda item: item.training.is_resting and item.model_version > after_version
@@ -186,9 +194,7 @@ async def test_pilot_trains_unvalidated_with_its_hyperparameters_and_follows_a_r
     farm.import_labels(0, 4)
     await farm.start_gateway(deployment.stack)
     await deployment.operator.resume()
-    await deployment.wait_for_status(lambda status: status.model_version >= 3)
-    await deployment.operator.pause()
-    version = (await deployment.wait_for_status(lambda status: status.phase.has_ended)).model_version
+    version = await deployment.pause_after_version(3)
     assert await farm.wait_for_forecast(version) == 0.5 * version
     assert "unvalidated" in await deployment.run_command("status")
     round_id = next(item.round_id for item in await deployment.operator.list_rounds() if item.publish_delay_s)
@@ -213,3 +219,41 @@ async def test_version_has_the_configured_noise_and_doctor_reports_the_weak_sign
     findings = await check_fleet(deployment.operator, deployment.cluster.client_config_path)
     assert "hardly learn" in str(findings)
     assert (await audit_cluster(deployment.cluster.client_config)).violations == []
+
+
+async def test_pruned_version_does_not_become_the_best(deployment):
+    farm = Farm(deployment.cluster, "farm")
+    farm.import_labels(0, 4)  # Too few days to hold any out.
+    await farm.start_gateway(deployment.stack)
+    version = await deployment.pause_after_version(5)
+    await deployment.operator.prune_models(version)
+    farm.import_labels(0, DAY_COUNT)
+    status = await deployment.wait_for_status(lambda status: status.training.scores)
+    assert status.training.best_version == version
+    await deployment.operator.resume()
+    await deployment.wait_for_rest()
+
+
+async def test_version_that_a_restore_has_lost_does_not_become_the_best(deployment):
+    cluster = deployment.cluster
+    (name,) = cluster.replica_configs
+    backup_directory = cluster.directory / "backup"
+    await write_backup(deployment.operator, backup_directory)
+    farm = Farm(cluster, "farm")
+    farm.import_labels(0, DAY_COUNT)
+    await farm.start_gateway(deployment.stack)
+    lost_version = await deployment.wait_for_rest()
+    await farm.wait_for_forecast(lost_version)
+
+    await asyncio.to_thread(cluster.kill_replica, name)
+    shutil.rmtree(cluster.replica_configs[name].data_directory)
+    arguments = ("cluster", "restore", backup_directory, "--config", cluster.get_config_path(name))
+    await asyncio.to_thread(run_in_process, *arguments)
+    cluster.start()
+    await deployment.operator.wait_until_ready()
+    await revoke_serials(cluster.authority, cluster.client_config, ())
+    await deployment.operator.resume()
+    status = await deployment.wait_for_status(lambda status: status.training.scores)
+    assert status.training.best_version > lost_version
+    await farm.wait_for_forecast(await deployment.wait_for_rest(lost_version))
+    assert "worker_exited" not in cluster.get_log_path(name).read_text()

@@ -85,9 +85,16 @@ def merge_figures(parts: Sequence[ValidationFigures]) -> ValidationFigures:
 
 
 def review_training(
-    state: TrainingState, figures: ValidationFigures | None, settings: RoundSettings, newest_version: int
+    state: TrainingState,
+    figures: ValidationFigures | None,
+    settings: RoundSettings,
+    newest_version: int,
+    oldest_version: int = 0,
 ) -> TrainingState:
-    """Return `state` after the scores in `figures`, which is None until the owners have answered."""
+    """Return `state` after the scores in `figures`, which is None until the owners have answered.
+
+    Gateways also score versions before `oldest_version`, which a prune or a restore may have removed.
+    """
     if settings.force_rounds:
         state = replace(state, is_resting=False)
     if figures is None:
@@ -95,7 +102,7 @@ def review_training(
     input_digest = _compute_input_digest(figures, settings)
     if state.is_resting and input_digest != state.input_digest:
         state = replace(state, is_resting=False, input_digest=input_digest)
-    for version in _list_unscored_versions(state, figures, newest_version):
+    for version in _list_unscored_versions(state, figures, oldest_version, newest_version):
         score = score_version(figures, version, state.best_version)
         if score is None:
             continue
@@ -177,10 +184,10 @@ def _compute_input_digest(figures: ValidationFigures, settings: RoundSettings) -
 
 
 def _list_unscored_versions(
-    state: TrainingState, figures: ValidationFigures, newest_version: int
+    state: TrainingState, figures: ValidationFigures, oldest_version: int, newest_version: int
 ) -> list[int]:
     next_version = state.scores[-1].version + 1 if state.scores else 0
-    lowest_version = max(next_version, state.best_version or 0, state.rollback_version)
+    lowest_version = max(next_version, state.best_version or 0, state.rollback_version, oldest_version)
     farm_counts = Counter(
         version
         for farm in figures.farms

@@ -65,8 +65,9 @@ class Leader:
 
     def _review_training(self, view: View) -> TrainingState:
         figures = self._monitor.validation
+        oldest_version = max(view.control.oldest_version, view.control.restored_round_id)
         return validation.review_training(
-            view.round.training, figures, view.control.settings, view.round.version
+            view.round.training, figures, view.control.settings, view.round.version, oldest_version
         )
 
     async def _announce_round(self, view: View, now_s: float) -> None:
