@@ -69,7 +69,9 @@ def build_scenario(options: argparse.Namespace) -> Scenario:
         batch_interval_s=options.batch_interval or choose_batch_interval(scenario.sensor_count),
         precision_bits=4 if options.incompressible else scenario.round.precision_bits,
     )
-    return replace(scenario, round_count=options.rounds, round=table)
+    link_bps = 1e6 * options.link_mbps if options.link_mbps else scenario.coordinator.link_bps
+    coordinator = replace(scenario.coordinator, link_bps=link_bps)
+    return replace(scenario, round_count=options.rounds, round=table, coordinator=coordinator)
 
 
 @contextmanager

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from joulefed.config import ReplicaConfig, load_config
 from joulefed.coordinator.api.access import AccessControl
 from joulefed.coordinator.api.gateway.link_pacing import LinkPacer
+from joulefed.coordinator.api.gateway.link_rate import compute_max_rate
 from joulefed.coordinator.api.server import Server
 from joulefed.coordinator.worker.bootstrap import load_first_snapshot
 from joulefed.coordinator.worker.expiry import poll_floors
@@ -74,7 +75,10 @@ async def run_workers(
         await asyncio.gather(
             *(writer.follow_view(tracker) for writer in mark_writers),
             tracker.follow_changes(),
-            pacer.follow_link(lambda: _list_peers(members.get_membership(), config.name, partitions[0])),
+            pacer.follow_link(
+                lambda: _list_peers(members.get_membership(), config.name, partitions[0]),
+                lambda: compute_max_rate(tracker.view, config.name, partitions),
+            ),
             members.follow_changes(blobs.values(), _report_copied_generation),
             HeartbeatSender(config, tracker, workers).send_heartbeats(),
             *(_run_worker(worker, servers[worker.index]) for worker in workers),

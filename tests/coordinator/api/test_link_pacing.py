@@ -1,3 +1,4 @@
+import asyncio
 import socket
 from contextlib import suppress
 from functools import partial
@@ -8,15 +9,16 @@ import pytest
 from joulefed.coordinator.api.gateway import link_pacing
 from joulefed.coordinator.api.gateway.link_pacing import (
     MAX_QUEUED_COUNT,
+    MIN_RATE_LIMITED_COUNT,
     LinkPacer,
     ModelTransfer,
     has_queued_packets,
 )
 from joulefed.coordinator.api.gateway.link_rate import (
-    INITIAL_BYTES_PER_S,
     PROBE_INTERVAL_S,
     QueueProbe,
     RateController,
+    compute_max_rate,
 )
 from tests.support.waiting import wait_until
 
@@ -62,18 +64,30 @@ async def test_newest_step_precedes_earlier_copies(link):
     assert link.started[-1] == "copy"
 
 
-async def test_transfers_keep_to_the_rate_once_a_peer_has_answered(monkeypatch):
+async def test_transfers_to_many_gateways_keep_to_the_rate(monkeypatch):
     clock = SimpleNamespace(monotonic=lambda: time_s)
     monkeypatch.setattr(link_pacing, "time", clock)
     pacer, started, time_s = LinkPacer(), [], 1.0
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        await pacer._probe.measure_base_delays([server.getsockname()])
+    streams = [asyncio.Event() for _ in range(MIN_RATE_LIMITED_COUNT)]
+    pacer.streams.update(streams)
+    following = asyncio.create_task(pacer.follow_link(list, lambda: 1000.0))
+    await asyncio.sleep(0)
     for index in range(30):
-        pacer.add_transfer("a", ModelTransfer(partial(started.append, index), bool, INITIAL_BYTES_PER_S))
+        pacer.add_transfer("a", ModelTransfer(partial(started.append, index), bool, 1000.0))
     assert started == [0]
     time_s = 2.0
     await wait_until(lambda: len(started) > 1)
     assert started == [0, 1]
+    following.cancel()
+
+
+@pytest.mark.parametrize(
+    ("owners", "share"), [("abcabc", 1 / 2), ("aaaabb", 2 / 4), ("abaabb", 1 / 3), ("bbb", 1)]
+)
+def test_process_gets_the_share_of_the_link_that_its_partitions_have(owners, share):
+    heads = [SimpleNamespace(owner=owner) for owner in owners]
+    view = SimpleNamespace(heads=heads, round=SimpleNamespace(settings=SimpleNamespace(link_bps=8e6)))
+    assert compute_max_rate(view, "a", [0, 1]) == pytest.approx(share * 0.9e6)
 
 
 async def test_probe_ignores_a_peer_that_is_down():
@@ -90,25 +104,25 @@ async def test_probe_ignores_a_peer_that_is_down():
 
 @pytest.mark.parametrize("buffer_s", [0.02, 0.5])
 @pytest.mark.parametrize("lag_count", [0, 4])
-@pytest.mark.parametrize(("link_mbps", "process_count"), [(100, 1), (1000, 4), (1000, 16), (10_000, 4)])
-def test_processes_fill_a_shared_link_without_overflowing_it(link_mbps, process_count, lag_count, buffer_s):
+@pytest.mark.parametrize("link_fraction", [0.05, 0.3, 0.8])
+def test_rate_fills_a_link_that_is_slower_than_the_setting(link_fraction, lag_count, buffer_s):
     """A fluid model, in which half of each reply follows `lag_count` probes later, as in TCP's slow start."""
-    controllers = [RateController() for _ in range(process_count)]
+    controller = RateController()
     loads, unlimited_delays_s, delay_s = [0.0] * lag_count, [], 0.0
     for _ in range(240):
-        loads.append(sum(8 * controller.bytes_per_s for controller in controllers) / (1e6 * link_mbps))
+        loads.append(controller.fraction / link_fraction)
         unlimited_delays_s.append(delay_s + PROBE_INTERVAL_S * ((loads[-1] + loads[-1 - lag_count]) / 2 - 1))
         delay_s = min(max(unlimited_delays_s[-1], 0.0), buffer_s)
-        for controller in controllers:
-            controller.record_delay(delay_s, is_rate_limited=True, min_bytes_per_s=500e3)
+        controller.record_delay(delay_s, is_rate_limited=True, min_fraction=0.005)
     assert 0.9 < sum(loads[-80:]) / 80 < 1.02
     assert max(unlimited_delays_s[-80:]) < 0.02
 
 
 def test_rate_does_not_grow_while_it_delays_nothing():
     controller = RateController()
-    controller.record_delay(0.0, is_rate_limited=False, min_bytes_per_s=1.0)
-    assert controller.bytes_per_s == INITIAL_BYTES_PER_S
+    controller.fraction = 0.5
+    controller.record_delay(0.0, is_rate_limited=False, min_fraction=0.005)
+    assert controller.fraction == 0.5
 
 
 async def test_gateway_that_reads_nothing_does_not_occupy_the_queue():

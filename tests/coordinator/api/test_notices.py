@@ -15,7 +15,7 @@ class Subscriber:
         self.owners.append(decode_notice(message).owner)
 
 
-async def test_change_during_an_announcement_reaches_every_subscriber_and_no_older_notice_follows():
+def create_notifier():
     head = SimpleNamespace(owner="a")
     entry = SimpleNamespace(phase=RoundPhase.OPEN)
     view = SimpleNamespace(revisions={}, heads=[head], status_revision=1, round=entry)
@@ -23,7 +23,24 @@ async def test_change_during_an_announcement_reaches_every_subscriber_and_no_old
     subscribers = [Subscriber() for _ in range(3 * PUSHES_PER_TURN)]
     for subscriber in subscribers:
         notifier.add_probe(subscriber)
-    for head.owner in ("b", "c"):
+    return notifier, view, subscribers
+
+
+async def test_new_status_follows_the_owners_pushes_but_does_not_delay_a_new_owner():
+    notifier, view, subscribers = create_notifier()
+    view.status_revision = 2
+    notifier.announce_changes()
+    assert all(subscriber.owners == ["a"] for subscriber in subscribers)
+    await wait_until(lambda: all(subscriber.owners == ["a", "a"] for subscriber in subscribers))
+    view.heads[0].owner = "b"
+    for view.status_revision in (3, 4):
+        notifier.announce_changes()
+    assert sum(subscriber.owners.count("b") for subscriber in subscribers) == 2 * PUSHES_PER_TURN
+
+
+async def test_change_during_an_announcement_reaches_every_subscriber_and_no_older_notice_follows():
+    notifier, view, subscribers = create_notifier()
+    for view.heads[0].owner in ("b", "c"):
         notifier.announce_changes()
     await wait_until(lambda: all(subscriber.owners[-1] == "c" for subscriber in subscribers))
     histories = ["".join(subscriber.owners) for subscriber in subscribers]

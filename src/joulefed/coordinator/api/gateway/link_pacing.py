@@ -1,6 +1,7 @@
 """Pacing of model replies. All gateways fetch at once, which would overflow the link's queue."""
 
 import asyncio
+import math
 import socket
 import struct
 import sys
@@ -19,7 +20,7 @@ from joulefed.runtime.tasks import gather_or_cancel
 MAX_QUEUED_COUNT = 8
 MAX_QUEUED_S = 0.1  # Packets that wait longer are not waiting for the link: their neighbour may be gone.
 POLL_INTERVAL_S = 0.001  # The resolution of the event loop's timers.
-MAX_BURST_S = 0.004  # What a late timer may make up for.
+MAX_BURST_S = 0.01  # What a late timer may make up for.
 MIN_RATE_LIMITED_COUNT = 32  # Of streams. The replies to fewer gateways overflow no queue for long.
 IDLE_PROBE_INTERVAL_S = 10.0
 # A delay between the replicas may have another cause, so the rate has a floor.
@@ -74,6 +75,7 @@ class LinkPacer:
         self._is_busy = asyncio.Event()
         self._probe = QueueProbe()
         self._controller = RateController()
+        self._get_max_rate: Callable[[], float] = lambda: math.inf
         self._next_start_s = 0.0
         self._is_rate_limited = False  # Since the last probe.
         self._backlog_bytes = 0.0
@@ -86,8 +88,11 @@ class LinkPacer:
         if not self._is_busy.is_set():
             self._start_transfers()
 
-    async def follow_link(self, list_peers: Callable[[], Sequence[Peer]]) -> None:
-        """Adapt the rate until cancelled. Without a peer that answers, there is no limit."""
+    async def follow_link(
+        self, list_peers: Callable[[], Sequence[Peer]], get_max_rate: Callable[[], float]
+    ) -> None:
+        """Adapt the rate until cancelled. Without a peer that answers, it stays at `get_max_rate`."""
+        self._get_max_rate = get_max_rate
         await gather_or_cancel(self._measure_idle_link(list_peers), self._adapt_rate())
 
     async def _measure_idle_link(self, list_peers: Callable[[], Sequence[Peer]]) -> None:
@@ -104,7 +109,9 @@ class LinkPacer:
             delay_s = await self._probe.measure_queue_delay()
             if delay_s is not None:
                 min_bytes_per_s = max(self._peak_backlog_bytes / MAX_BACKLOG_S, MIN_BYTES_PER_S)
-                self._controller.record_delay(delay_s, self._is_rate_limited, min_bytes_per_s)
+                self._controller.record_delay(
+                    delay_s, self._is_rate_limited, min_bytes_per_s / self._get_max_rate()
+                )
             self._is_rate_limited = False
             await asyncio.sleep(started_at_s + PROBE_INTERVAL_S - time.monotonic())
 
@@ -124,11 +131,15 @@ class LinkPacer:
                 self._is_rate_limited = True
                 return
             transfer = self._take_transfer()
-            if self._probe.has_peers:
-                duration_s = transfer.size_bytes / self._controller.bytes_per_s
-                self._next_start_s = max(self._next_start_s, now_s - MAX_BURST_S) + duration_s
+            duration_s = transfer.size_bytes / self._get_rate()
+            self._next_start_s = max(self._next_start_s, now_s - MAX_BURST_S) + duration_s
             self._queued.append((now_s + MAX_QUEUED_S, transfer))
             transfer.start_sending()
+
+    def _get_rate(self) -> float:
+        if len(self.streams) < MIN_RATE_LIMITED_COUNT:
+            return math.inf
+        return self._get_max_rate() * (self._controller.fraction if self._probe.has_peers else 1.0)
 
     def _take_transfer(self) -> ModelTransfer:
         waiting = self._waiting[True] or self._waiting[False]

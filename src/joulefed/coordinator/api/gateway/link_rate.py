@@ -1,9 +1,10 @@
 """The rate of model replies that a bottleneck outside the machine carries without a long queue.
 
 A switch or a cloud's cap drops what exceeds its rate, and TCP does not prevent that: each of thousands of
-replies fits its connection's first few windows. The same queue delays etcd and the heartbeats. So while
-replies wait, the process times TCP handshakes with other replicas. They cross that queue but no gateway's own
-link, and a peer's kernel answers them however busy its processes are (journal/serving-versions.md).
+replies fits its connection's first few windows. The same queue delays etcd and the heartbeats. So a replica's
+processes divide `round.link_bps` among them, and each lowers its rate while it sees a queue, since the link
+may be slower or busy. It times TCP handshakes with other replicas, which cross that queue but no gateway's
+own link, and which a peer's kernel answers however busy its processes are (journal/serving-versions.md).
 """
 
 import asyncio
@@ -11,12 +12,13 @@ import math
 import socket
 import struct
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 
 from joulefed.client.stream import NO_LINGER, resolve_address
+from joulefed.coordinator.log.records import View
 
-INITIAL_BYTES_PER_S = 500e6 / 8
+MAX_LINK_FRACTION = 0.9  # Of `round.link_bps`. Packet headers take another 5%.
 TARGET_DELAY_S = 0.006
 PROBE_INTERVAL_S = 0.025
 PROBE_TIMEOUT_S = 0.06  # Beyond the peer's base round trip. The packet was probably dropped.
@@ -25,7 +27,6 @@ BASE_SAMPLE_COUNT = 8
 JITTER_FRACTION = 0.25  # Of a base round trip, which does not count as a queue.
 # Per probe, as natural logarithms of the factor on the rate.
 MAX_INCREASE = 0.04
-MAX_FIRST_INCREASE = 0.15  # Until the first queue is seen.
 MAX_DECREASE = 0.2
 TREND_GAIN = 0.2  # Of the overload that the queue's growth implies. More oscillates, since TCP adds a lag.
 
@@ -34,23 +35,27 @@ _TCP_INFO_RTT = struct.Struct("68xI")  # Linux's `tcpi_rtt`, in microseconds.
 Peer = tuple[str, int]  # A host and a port.
 
 
+def compute_max_rate(view: View, replica_name: str, partitions: Collection[int]) -> float:
+    """Return the bytes per second of the process that runs `partitions`. Gateways fetch from their owner."""
+    owned_partitions = {index for index, head in enumerate(view.heads) if head.owner == replica_name}
+    share = max(len(owned_partitions.intersection(partitions)), 1) / max(len(owned_partitions), 1)
+    return share * MAX_LINK_FRACTION * view.round.settings.link_bps / 8
+
+
 class RateController:
-    """No I/O. The rate is kept from one version to the next."""
+    """The fraction of its highest rate at which a process sends. It is kept from one version to the next."""
 
     def __init__(self) -> None:
-        self.bytes_per_s = INITIAL_BYTES_PER_S
+        self.fraction = 1.0
         self._previous_delay_s = 0.0
-        self._max_increase = MAX_FIRST_INCREASE
 
-    def record_delay(self, delay_s: float, is_rate_limited: bool, min_bytes_per_s: float) -> None:
+    def record_delay(self, delay_s: float, is_rate_limited: bool, min_fraction: float) -> None:
         """Record one probe's queueing delay, and whether the rate has delayed a reply since the last one."""
-        if delay_s > TARGET_DELAY_S:
-            self._max_increase = MAX_INCREASE
         overload = (delay_s - self._previous_delay_s) / PROBE_INTERVAL_S
         self._previous_delay_s = delay_s
-        change = self._max_increase * (1 - delay_s / TARGET_DELAY_S) - TREND_GAIN * overload
-        change = min(max(change, -MAX_DECREASE), self._max_increase if is_rate_limited else 0.0)
-        self.bytes_per_s = max(self.bytes_per_s * math.exp(change), min_bytes_per_s)
+        change = MAX_INCREASE * (1 - delay_s / TARGET_DELAY_S) - TREND_GAIN * overload
+        change = min(max(change, -MAX_DECREASE), MAX_INCREASE if is_rate_limited else 0.0)
+        self.fraction = min(max(self.fraction * math.exp(change), min_fraction), 1.0)
 
 
 class QueueProbe:

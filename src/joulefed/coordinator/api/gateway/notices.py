@@ -19,6 +19,11 @@ from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.streams import OwnerNotice
 
+# Per subscriber, before the notices of a new status start, and between them. With thousands of streams, the
+# owners' own pushes then come first, or each gateway would probe for its overdue status.
+STATUS_DELAY_S = 0.001
+STATUS_INTERVAL_S = 0.002
+
 
 class Subscriber(Protocol):
     def send_notice(self, message: bytes) -> None: ...
@@ -32,7 +37,9 @@ class Notifier:
         self._worker = worker
         self._subscribers: WeakSet[Subscriber] = WeakSet()
         self._announced = self._build_notice()
-        self._uninformed: list[Subscriber] = []  # While it is not empty, `_inform_subscribers` is scheduled.
+        self._uninformed: list[Subscriber] = []
+        self._is_owner_changed = False  # Whether one of `_uninformed` may not know the owner.
+        self._timer: asyncio.TimerHandle | None = None
 
     def add_probe(self, stream: Subscriber) -> None:
         if stream not in self._subscribers and self._worker.owner is None:
@@ -51,14 +58,20 @@ class Notifier:
         """A standby also announces a new status, which shows a gateway that its `WatchRound` is overdue."""
         notice, worker = self._build_notice(), self._worker
         announces_status = worker.owner is None and worker.tracker.view.round.phase is not RoundPhase.CLOSED
-        if notice.owner != self._announced.owner or (
-            announces_status and notice.status_revision != self._announced.status_revision
-        ):
-            self._announced = notice
-            is_scheduled = bool(self._uninformed)
-            self._uninformed = list(self._subscribers)
-            if not is_scheduled:
-                self._inform_subscribers()
+        has_new_owner = notice.owner != self._announced.owner
+        has_new_status = announces_status and notice.status_revision != self._announced.status_revision
+        if not has_new_owner and not has_new_status:
+            return
+        self._announced = notice
+        self._is_owner_changed = has_new_owner or (self._is_owner_changed and bool(self._uninformed))
+        self._uninformed = list(self._subscribers)
+        if self._timer is not None:
+            self._timer.cancel()
+        if self._is_owner_changed or len(self._uninformed) <= PUSHES_PER_TURN:
+            self._inform_subscribers()
+        else:
+            delay_s = STATUS_DELAY_S * len(self._uninformed)
+            self._timer = asyncio.get_running_loop().call_later(delay_s, self._inform_subscribers)
 
     def _inform_subscribers(self) -> None:
         """Each turn builds its notice anew, so that none is older than an earlier answer to a probe."""
@@ -66,7 +79,8 @@ class Notifier:
         del self._uninformed[-PUSHES_PER_TURN:]
         _send_notice(self._build_notice(), streams)
         if self._uninformed:
-            asyncio.get_running_loop().call_soon(self._inform_subscribers)
+            delay_s = 0.0 if self._is_owner_changed else STATUS_INTERVAL_S * PUSHES_PER_TURN
+            self._timer = asyncio.get_running_loop().call_later(delay_s, self._inform_subscribers)
 
     def _build_notice(self, answers_probe: bool = False) -> OwnerNotice:
         view, index = self._worker.tracker.view, self._worker.index
