@@ -7,12 +7,14 @@ cluster. The audit then recomputes the version. `wake_storm.py` measures whole s
 import argparse
 import asyncio
 import os
+import shutil
 import tempfile
 import time
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import psutil
 from msgspec.structs import replace
@@ -46,6 +48,12 @@ SENSOR_PROFILE = messages.SensorProfile(
 )
 
 
+def has_receipt(reply: messages.BatchReply) -> bool:
+    if isinstance(reply, messages.Refused):
+        return reply.refusals[0].receipt is not None
+    return isinstance(reply, messages.Accepted)
+
+
 class Farm:
     def __init__(self, cluster: LocalCluster, farm_id: str, sensor_count: int) -> None:
         self.client = GatewayClient(cluster.issue_gateway_config(farm_id, "gateway"), farm_id)
@@ -73,8 +81,8 @@ class Farm:
         await asyncio.sleep(delay_s)
         sent_at_s = time.monotonic()
         reply = await self.client.send_request(batch)
-        if isinstance(reply, messages.Refused) and reply.refusals[0].receipt is None:
-            raise JoulefedError(f"a batch was refused: {reply.refusals[0]}")
+        if not has_receipt(reply):
+            raise JoulefedError(f"a batch was refused: {reply}")
         return sent_at_s, time.monotonic()
 
     async def _check_in(
@@ -121,7 +129,11 @@ def measure_log_bytes(cluster: LocalCluster, round_id: int) -> int:
     """Return the mean size of the round's blobs on a replica."""
     directories = [config.data_directory for config in cluster.replica_configs.values()]
     paths = [path for directory in directories for path in directory.glob(f"blobs/*/{round_id}/*")]
-    return sum(path.stat().st_size for path in paths) // len(directories)
+    size_bytes = 0
+    for path in paths:
+        with suppress(FileNotFoundError):  # It has expired.
+            size_bytes += path.stat().st_size
+    return size_bytes // len(directories)
 
 
 async def run_round(
@@ -162,6 +174,7 @@ async def run_round(
         "receipt_p50_s": np.median(acknowledged_at_s - sent_at_s),
         "receipt_p99_s": np.quantile(acknowledged_at_s - sent_at_s, 0.99),
         "log_mb_per_replica": measure_log_bytes(cluster, status.round_id) / 1e6,
+        "free_disk_mb": shutil.disk_usage(cluster.directory).free / 1e6,
         "workers_peak_rss_mb": measure_peak_rss(list_workers(cluster)) / 1e6,
     }
     if kill_fraction is None:
@@ -192,6 +205,7 @@ async def measure_closing(options: argparse.Namespace) -> dict:
             start_paused=True,
             commit_interval_s=choose_commit_interval(options.partitions),
             worker_process_count=options.processes,
+            segment_quota_bytes=options.quota_mib * 2**20,
         ) as cluster,
     ):
         cluster.start()
@@ -207,6 +221,8 @@ async def measure_closing(options: argparse.Namespace) -> dict:
             rounds = [
                 await run_round(options, cluster, operator, farms, payloads, item) for item in kill_fractions
             ]
+            retry = replace(payloads[0], round_id=1, members=[messages.Member(farms[0].sensor_ids[0], 1.0)])
+            has_first_receipt = has_receipt(await farms[0].client.send_request(retry))
             await asyncio.gather(*(farm.client.close() for farm in farms))
             summaries = await operator.list_rounds(len(rounds))
         if any(summary.update_count != options.batches for summary in summaries):
@@ -214,7 +230,12 @@ async def measure_closing(options: argparse.Namespace) -> dict:
         report = None if options.skip_audit else await audit_cluster(cluster.client_config)
         if report is not None and report.violations:
             raise JoulefedError(f"the audit found violations: {report.violations[:3]}")
-    return {"batch_bytes": len(payloads[0].sums), "rounds": rounds}
+    return {
+        "batch_bytes": len(payloads[0].sums),
+        "rounds": rounds,
+        "has_first_receipt": has_first_receipt,
+        "audit": report and msgspec.structs.asdict(report),
+    }
 
 
 if __name__ == "__main__":
@@ -233,5 +254,6 @@ if __name__ == "__main__":
     parser.add_argument("--processes", type=parse_count, default=2, help="worker processes per replica")
     parser.add_argument("--cores", type=parse_count, help="pin each replica to this many cores of its own")
     parser.add_argument("--data-dir", type=Path, help="keep data and logs here; default: a temporary one")
+    parser.add_argument("--quota-mib", type=parse_count, default=20 * 1024, help="segment_quota_bytes")
     parser.add_argument("--skip-audit", action="store_true")
     run_benchmark(parser, measure_closing)
