@@ -23,6 +23,7 @@ from tests.support.c_sensors import measure_footprint
 FARM_IDS = ("north", "south")
 MODES = (Mode.LOCAL, Mode.OFFLOAD)
 RESTART_ROUND_IDS = (1, 3)
+RESTART_AFTER_S = 20.0  # From the round's opening, within the sensors' wake window.
 
 
 def list_specifications(linux_count):
@@ -35,17 +36,19 @@ def list_specifications(linux_count):
 
 
 async def wait_for_round(fleet, round_id):
-    while (await fleet.operator.get_status(include_replicas=False)).round_id < round_id:
+    """Return once that round has opened."""
+    while True:
+        status = await fleet.operator.get_status(include_replicas=False)
+        if status.round_id > round_id or (status.round_id == round_id and status.check_in_count > 0):
+            return
         await asyncio.sleep(0.5)
 
 
-async def restart_gateways(fleet):
-    min_job_count = 1 + len(fleet.sensors) // 25
+async def restart_gateways(fleet, time_scale):
     for farm_id, round_id in zip(FARM_IDS, RESTART_ROUND_IDS, strict=True):
         await wait_for_round(fleet, round_id)
-        await fleet.wait_until(
-            lambda farm_id=farm_id: fleet.count_running_jobs(farm_id, "g1") >= min_job_count
-        )
+        await asyncio.sleep(RESTART_AFTER_S / time_scale)
+        await fleet.wait_until(lambda farm_id=farm_id: fleet.count_running_jobs(farm_id, "g1"))
         job_count = fleet.count_running_jobs(farm_id, "g1")
         fleet.gateways[farm_id, "g1"].restart()
         print(f"Round {round_id}: killed gateway g1 of {farm_id} during {job_count} jobs", flush=True)
@@ -98,13 +101,15 @@ def print_instructions(boards):
 
 async def run_fleet(directory, arguments):
     specifications = list_specifications(arguments.linux_count)
-    quorum = len(specifications) * 9 // 10
-    settings = RoundSettings(quorum=quorum, min_quorum=quorum // 2, period_s=180, deadline_s=170)
+    quorum = len(specifications) * 8 // 10
+    settings = RoundSettings(quorum=quorum, period_s=180, deadline_s=170)
     options = {"replica_count": 3, "gateway_count": 2, "raw_bytes": 96000, "time_scale": arguments.time_scale}
     async with CFleet(directory, specifications, settings, **options) as fleet:
-        await restart_gateways(fleet)
-        await wait_for_round(fleet, arguments.round_count + 1)
+        await restart_gateways(fleet, arguments.time_scale)
+        await wait_for_round(fleet, arguments.round_count)
         await fleet.operator.pause()
+        # The next check-ins tell the sensors which of the last round's updates are saved.
+        await asyncio.sleep((settings.period_s + 30) / arguments.time_scale)
         rounds = await fleet.operator.list_rounds()
         report = await fleet.run_audit()
     columns = ("round_id", "phase", "assigned_count", "offload_count", "update_count", "close_delay_s")
@@ -126,7 +131,7 @@ async def run_fleet(directory, arguments):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--linux-count", type=int, default=100)
-    parser.add_argument("--round-count", type=int, default=6)
+    parser.add_argument("--round-count", type=int, default=5)
     parser.add_argument("--time-scale", type=int, default=1)
     parser.add_argument("--directory", type=Path, help="Keep the logs in this new directory.")
     arguments = parser.parse_args()

@@ -1,4 +1,5 @@
 import base64
+import functools
 import sys
 import time
 from contextlib import nullcontext
@@ -37,10 +38,10 @@ def create_python_sensor(directory, ports):
     return LoggedProcess(directory, SENSOR_ID, command)
 
 
-def test_python_sensor_passes_every_rule_of_one_gateway(tmp_path):
-    results = run_check(lambda ports: create_python_sensor(tmp_path, ports), "--time-scale", TIME_SCALE)
-    assert select_rules(results, "broken") == {}
-    assert list(select_rules(results, "not checked")) == ["failover"]
+def test_python_sensor_passes_every_rule(tmp_path):
+    create_sensor = functools.partial(create_python_sensor, tmp_path)
+    results = run_check(create_sensor, "--time-scale", TIME_SCALE, gateway_count=2)
+    assert select_rules(results, "broken") == select_rules(results, "not checked") == {}
 
 
 @pytest.mark.skipif(is_target_skipped("linux"), reason="CMake or a C compiler is not installed")

@@ -65,6 +65,7 @@ class Link:
         self._wait: _Wait | None = None
         self._lost_request: bytes | None = None
         self._unacknowledged_id: int | None = None
+        self._ignored_hashes: set[int] = set()  # Of the datagrams that came to a silent gateway.
         self._responses: dict[bytes, bytes] = {}  # By request, oldest first.
 
     def inject_fault(self, fault: Fault | None, skipped_count: int = 0) -> None:
@@ -85,6 +86,7 @@ class Link:
         data, address = readable[0].recvfrom(MAX_DATAGRAM_BYTES)
         endpoint = self._sockets[readable[0]]
         if endpoint in self.silent_endpoints:
+            self._ignored_hashes.add(hash(data))
             return
         try:
             message = Message.decode(data, _Remote(address))
@@ -101,6 +103,8 @@ class Link:
             if message.mtype == Type.ACK and message.mid == self._unacknowledged_id:
                 self._unacknowledged_id = None
             return []
+        if hash(data) in self._ignored_hashes:  # A CoAP stack may retransmit what its caller has abandoned.
+            return [(_encode_message(Message(code=Code.EMPTY), Type.ACK, message.mid, b""), 0.0)]
         self._check_retransmission(data)
         if data in self._responses:
             self.resend_count += 1
