@@ -13,8 +13,9 @@ test: lint test-c
 
 # Like the tests that need another program, these are skipped without it, except in CI.
 test-c: setup-test
-	@if [ -n "$$CI" ] || { command -v cmake && command -v cc; } >/dev/null; then $(MAKE) -C clients/c test; \
-	else echo "Skipped the tests of clients/c, which need CMake and a C compiler"; fi
+	@if [ -n "$$CI" ] || { command -v cmake && command -v cc && \
+		{ [ -f /usr/include/mbedtls/ccm.h ] || command -v dpkg-source; }; } >/dev/null; then $(MAKE) -C clients/c test; \
+	else echo "Skipped the tests of clients/c, which need CMake, a C compiler, and Mbed TLS or dpkg-dev"; fi
 
 lint: setup-test
 	.venv/bin/ruff check .

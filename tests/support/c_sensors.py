@@ -18,7 +18,11 @@ COMMANDS = {
     "linux": [BUILD_DIRECTORY / "linux/sensor"],
     "cortex-m4": [sys.executable, CLIENT_DIRECTORY / "examples/cortex-m4/run_qemu.py"],
 }
-PROGRAMS = {"linux": ("cmake", "cc"), "cortex-m4": ("cmake", "arm-none-eabi-gcc", "qemu-system-arm")}
+HAS_SYSTEM_MBEDTLS = Path("/usr/include/mbedtls/ccm.h").exists()  # Otherwise dpkg-source unpacks its source.
+PROGRAMS = {
+    "linux": ("cmake", "cc") if HAS_SYSTEM_MBEDTLS else ("cmake", "cc", "dpkg-source"),
+    "cortex-m4": ("cmake", "cc", "dpkg-source", "arm-none-eabi-gcc", "qemu-system-arm"),
+}
 
 # The first pattern that matches a section's name and file gives its part.
 PART_PATTERNS = {
