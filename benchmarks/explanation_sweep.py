@@ -75,7 +75,7 @@ def run_round(simulation: Simulation, registry: Registry) -> RoundFacts:
         publish_delay_s=result.publish_delay_s,
     )
     return collect_facts(
-        [SimpleNamespace(ledger=simulation.planner.ledger, registry=registry)], summary, opened_s
+        [SimpleNamespace(index=0, ledger=simulation.planner.ledger, registry=registry)], summary, opened_s
     )
 
 

@@ -9,7 +9,7 @@ from joulefed.coordinator.log.formats import GatewayEntry, SensorEntry
 from joulefed.coordinator.state.partition import Partition
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.protocol.messages import GatewayProfile
-from joulefed.protocol.operator import RoundKind, RoundSummary
+from joulefed.protocol.operator import RoundKind, RoundSummary, Stall
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 from tests.support.messages import MODEL, SENSOR_PROFILE
 
@@ -17,13 +17,16 @@ FARM_IDS, FARM_SIZE, QUORUM = ("east", "north", "west"), 20, 45
 NORTH = np.arange(FARM_SIZE, 2 * FARM_SIZE)
 
 
-def build_partition():
+def build_partition(farm_ids=FARM_IDS, index=0):
     """Return a round in which each farm's sensors start an offload a second apart, and each takes 2 s."""
-    partition, profile = Partition(0, MODEL.layout), replace(SENSOR_PROFILE, train_s=60.0, raw_bytes=12_500)
+    partition, profile = (
+        Partition(index, MODEL.layout),
+        replace(SENSOR_PROFILE, train_s=60.0, raw_bytes=12_500),
+    )
     ledger, registry = partition.ledger, partition.registry
-    gateways = [GatewayEntry(farm_id, "g", 1, 1, GatewayProfile(60, 4, 1.5)) for farm_id in FARM_IDS]
+    gateways = [GatewayEntry(farm_id, "g", 1, 1, GatewayProfile(60, 4, 1.5)) for farm_id in farm_ids]
     sensors = [
-        SensorEntry(farm_id, f"s{index}", 0, profile) for farm_id in FARM_IDS for index in range(FARM_SIZE)
+        SensorEntry(farm_id, f"s{number}", 0, profile) for farm_id in farm_ids for number in range(FARM_SIZE)
     ]
     ledger.declare_gateways(registry.register_gateways(gateways))
     ledger.declare_sensors(registry.register_sensors(sensors))
@@ -32,7 +35,7 @@ def build_partition():
     reports.relay[:] = jobs.gateway[:] = ledger.sensors.farm
     reports.measured_at_s[:], reports.goodput_bps[:], ledger.gateways.job_count[:] = 0.0, 1e6, FARM_SIZE
     jobs.phase[:], jobs.mode[:] = JobPhase.ACCEPTED, Mode.OFFLOAD
-    reports.woke_at_s[:] = jobs.wake_at_s[:] = np.tile(np.arange(FARM_SIZE), len(FARM_IDS))
+    reports.woke_at_s[:] = jobs.wake_at_s[:] = np.tile(np.arange(FARM_SIZE), len(farm_ids))
     jobs.ended_at_s[:] = jobs.wake_at_s + 2
     return partition
 
@@ -254,3 +257,91 @@ def test_small_farm_that_wakes_after_an_early_close_has_not_gone_dark(decided_ro
     ledger.reports.decided_round_id[NORTH] = [decided_round_id] * 2 + [0] * (FARM_SIZE - 2)
     ledger.reports.measured_at_s[NORTH[2:]] = np.nan
     assert explain_partition(partition, partition, 40).summary.endswith("no farm held it back.")
+
+
+def explain_stalled_round(add_fault, stall_s):
+    add_fault((partition := build_partition()).ledger)
+    facts, baseline = close_round(partition), close_round(build_partition())
+    summary = replace(facts.summary, stalls=(Stall(partition=0, replica="replica-2", duration_s=stall_s),))
+    return explain_facts(facts._replace(summary=summary), baseline, baseline.summary.close_delay_s)
+
+
+@pytest.mark.parametrize(
+    ("add_fault", "stall_s", "farm_limit"),
+    [
+        (slow_backhaul, 55, "backhaul"),
+        (cut_power, 500, "silent"),
+        (lose_jobs, 500, "losses"),
+        (slow_cores, 40, "cores"),
+    ],
+)
+def test_stalled_replica_is_named_only_if_the_stall_explains_the_delay(add_fault, stall_s, farm_limit):
+    explanation = explain_stalled_round(add_fault, stall_s)
+    assert (explanation.limit, explanation.limiting_farm_ids) == ("coordinator", ())
+    assert explanation.summary.endswith(f"replica-2 left requests waiting for {stall_s} s.")
+    assert {farm.limit for farm in explanation.farms} <= {"coordinator", None}
+    explanation = explain_stalled_round(add_fault, 3)
+    assert (explanation.limit, explanation.limiting_farm_ids) == (farm_limit, ("north",))
+
+
+def test_stall_does_not_hide_a_fault_that_it_cannot_cause():
+    summary = explain_stalled_round(drain_batteries, 500).summary
+    assert "replica-2" in summary and "energy was too low on farm 'north'" in summary
+
+
+def explain_large_fleet(late_counts):
+    """Each of three replicas owns a partition of 12 farms, of which `late_counts` deliver late."""
+
+    def collect_fleet_facts(counts, close_delay_s):
+        partitions = [build_partition([f"{index}-{farm}" for farm in range(12)], index) for index in range(3)]
+        for partition, count in zip(partitions, counts, strict=True):
+            farms = partition.ledger.sensors.farm
+            partition.ledger.jobs.ended_at_s[:] += (farms < count) * (30 + 3 * farms)
+        summary = replace(close_round(build_partition()).summary, quorum=720, owners=("a", "b", "c"))
+        summary = replace(summary, close_delay_s=close_delay_s, publish_delay_s=close_delay_s)
+        return collect_facts(partitions, summary, 0.0)
+
+    return explain_facts(collect_fleet_facts(late_counts, 90.0), collect_fleet_facts((0, 0, 0), 21.0), 21.0)
+
+
+@pytest.mark.parametrize(
+    ("late_counts", "expected_limit", "expected_text"),
+    [
+        ((1, 11, 0), "coordinator", "slow to reach at b: 11 of 12 farms there were late, against 1 of 24"),
+        ((12, 0, 12), "coordinator", "slow to reach at a and c: 24 of 24"),
+        ((11, 12, 11), "coordinator", "a network that the farms share, delayed 34 of 36 farms"),
+        ((4, 6, 3), "backhaul", "the backhaul of farms"),
+        ((0, 3, 0), "backhaul", "the backhaul of farms"),
+    ],
+)
+def test_late_farms_are_blamed_unless_they_share_a_replica(late_counts, expected_limit, expected_text):
+    explanation = explain_large_fleet(late_counts)
+    assert explanation.limit == expected_limit and expected_text in explanation.summary
+
+
+def test_slow_publication_is_the_coordinators():
+    facts = close_round(build_partition())
+    facts = facts._replace(summary=replace(facts.summary, publish_delay_s=facts.summary.close_delay_s + 40))
+    assert explain_facts(facts, None, None).summary.endswith("the coordinator then took 40 s to publish it.")
+
+
+def put_on_standby(ledger):
+    cut_power(ledger)
+    ledger.gateways.is_on_standby[1] = True
+
+
+@pytest.mark.parametrize(("quorum", "expected_limit"), [(30, None), (QUORUM, "silent")])
+def test_standby_farm_has_gone_dark_only_if_it_never_joined_an_abandoned_round(quorum, expected_limit):
+    put_on_standby((partition := build_partition()).ledger)
+    assert explain_partition(partition, build_partition(), quorum).limit == expected_limit
+
+
+def test_limit_of_every_farm_has_not_grown_on_one_that_was_on_standby():
+    partition, usual_partition = build_partition(), build_partition()
+    for ledger in (partition.ledger, usual_partition.ledger):
+        sensors = np.flatnonzero(np.arange(3 * FARM_SIZE) % 2)
+        ledger.jobs.phase[sensors], ledger.reports.reason[sensors] = JobPhase.NONE, DecisionReason.NO_LABELS
+    put_on_standby(usual_partition.ledger)
+    partition.ledger.jobs.phase[:10:2] = JobPhase.LOST
+    facts, baseline = close_round(partition, 28), close_round(usual_partition, 20)
+    assert explain_facts(facts, baseline, 21.0).limiting_farm_ids == ("east",)

@@ -33,7 +33,8 @@ async def test_round_that_no_owner_opened_is_explained(tmp_path):
                 cluster.start()
                 await wait_for_phase(gateway, RoundPhase.ABANDONED)
             explanation = await explain_round(operator, 2)
-            assert (explanation.limit, explanation.limiting_farm_ids) == (RoundLimit.COORDINATOR, ("farm",))
+            assert (explanation.limit, explanation.limiting_farm_ids) == (RoundLimit.COORDINATOR, ())
+            assert "replica-1 left requests waiting" in explanation.summary
             assert "no check-in" in (await explain_sensor_in_round(operator, 2, "s0")).summary
             await export_fleet(operator, tmp_path / "export")
             assert "s0" in (tmp_path / "export/sensors.csv").read_text()

@@ -8,7 +8,8 @@ cores. What those do not explain is the backhaul.
 The largest count is often not the cause. Large farms have more sensors than slots in every round, and when
 one farm fails, the others fill up. So the cause is a limit that has grown since a usual round, and a limit
 of load counts only if no fault accounts for the missing updates. It is itself a fault at a gateway whose
-links have slowed or whose capacity has shrunk.
+links have slowed or whose capacity has shrunk. If the coordinator served a partition badly, that is the cause
+of its farms' delays, and of the load on the others.
 """
 
 from collections import Counter, defaultdict
@@ -17,6 +18,12 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from joulefed.archive.coordinator_faults import (
+    CoordinatorFault,
+    find_shared_delay,
+    find_slow_owners,
+    find_stalls,
+)
 from joulefed.coordinator.state.partition import Partition
 from joulefed.planner.fifo import FifoQueues
 from joulefed.planner.ledger.batteries import LOW_CHARGE
@@ -46,6 +53,7 @@ MAX_NAMED_FARM_COUNT = 3
 _LIMITS = list(RoundLimit)
 _CODES = {limit: code for code, limit in enumerate(_LIMITS)}
 _LOAD_LIMITS = (RoundLimit.CAPACITY, RoundLimit.CORES, RoundLimit.TRAINING, RoundLimit.AIRTIME)
+_DELAY_LIMITS = (RoundLimit.SILENT, RoundLimit.BACKHAUL, RoundLimit.LOSSES)
 _IS_FAULT = np.array([limit not in _LOAD_LIMITS for limit in _LIMITS])
 _REASON_LIMITS = {
     DecisionReason.LOW_ENERGY: RoundLimit.ENERGY,
@@ -109,6 +117,8 @@ class GatewayFacts(NamedTuple):
     is_served: bool  # Its partition took part in the round.
     is_recently_heard: bool
     is_revoked: bool
+    partition: int
+    is_on_standby: bool  # It was not needed, so its sensors are not expected.
 
 
 class RoundFacts(NamedTuple):
@@ -158,7 +168,11 @@ def collect_facts(
     parts = [np.empty(0, _SENSOR_DTYPE)]
     for partition in partitions:
         ledger, table = partition.ledger, partition.ledger.gateways
-        parts.append(_collect_sensors(ledger, summary.round_id, opened_at_s))
+        # Before a round is abandoned, every gateway that works has joined it.
+        has_standbys = ledger.round_id == summary.round_id and summary.publish_delay_s is not None
+        is_on_standby = table.is_on_standby & has_standbys
+        rows = _collect_sensors(ledger, summary.round_id, opened_at_s)
+        parts.append(rows[~is_on_standby[rows["gateway"]]])
         parts[-1]["gateway"] += len(gateways)
         registered = (item for farm in partition.registry.farms.values() for item in farm.gateways.values())
         gateways += [
@@ -170,6 +184,8 @@ def collect_facts(
                 is_served=ledger.round_id == summary.round_id,
                 is_recently_heard=table.contact_at_s.item(item.index) > opened_at_s - MAX_REPORT_DELAY_S,
                 is_revoked=item.entry.serial in revoked_serials,
+                partition=partition.index,
+                is_on_standby=is_on_standby.item(item.index),
             )
             for item in sorted(registered, key=lambda item: item.index)
         ]
@@ -234,20 +250,31 @@ def explain_facts(
     is_fault = _IS_FAULT
     if baseline is not None:
         counts, excess, is_fault = _compare_limits(facts, counts, baseline)
+    is_held_back = summary.publish_delay_s is None or due_s < summary.close_delay_s
+    fault = _find_coordinator_fault(facts, due_s, counts) if is_held_back else None
+    if fault:
+        counts = _attribute_to_coordinator(facts, fault, counts, is_fault)
+        excess = _attribute_to_coordinator(facts, fault, excess, is_fault)
     farms = _build_farms(facts, counts)
 
-    if is_held_back := summary.publish_delay_s is None or due_s < summary.close_delay_s:
+    if is_held_back:
         is_on_time = (facts.sensors["phase"] == JobPhase.ACCEPTED) & (facts.sensors["finished_s"] <= due_s)
         missing_count = min(summary.quorum - is_on_time.sum(), excess.sum(axis=0).clip(0).sum())
         excess = _omit_ordinary_losses(facts, excess, is_fault)
-        if 2 * (excess * is_fault).sum(axis=0).max() >= max(missing_count, 1):
+        if fault or 2 * (excess * is_fault).sum(axis=0).max() >= max(missing_count, 1):
             excess = excess * is_fault
     else:  # Name only a fault that took most of a farm out of the round.
         excess = counts * is_fault * (2 * counts > facts.sum_over_farms(np.ones(len(facts.sensors)))[:, None])
     totals = excess.sum(axis=0).clip(0)
     codes = [code for code in np.argsort(-totals, kind="stable")[:2] if 2 * totals[code] > totals.max()]
     causes = [(_LIMITS[code], _sum_by_farm(facts, excess[:, code])) for code in codes]
-    clauses = ", and ".join(_describe_cause(*cause) for cause in causes)
+    descriptions = [
+        _describe_cause(*cause) for cause in causes if not fault or cause[0] is not RoundLimit.COORDINATOR
+    ]
+    if fault:  # It names no farm.
+        causes = [(RoundLimit.COORDINATOR, Counter())]
+        descriptions = [fault.description, *descriptions[:1]]
+    clauses = ", and ".join(descriptions)
     if is_held_back:
         is_short = np.sum(facts.sensors["woke_s"] <= due_s) < summary.quorum
         default = (
@@ -261,13 +288,51 @@ def explain_facts(
         key=lambda farm: (-farm_counts[farm.farm_id], -farm.limited_count, compute_natural_key(farm.farm_id))
     )
     return RoundExplanation(
-        summary=f"Round {summary.round_id} {opening}{ending}.",
+        summary=f"Round {summary.round_id} {opening}{ending}{_describe_slow_publication(summary)}.",
         round=summary,
         usual_delay_s=usual_delay_s,
         limit=limit,
         limiting_farm_ids=tuple(farm_counts),
         farms=tuple(farms),
     )
+
+
+def _find_coordinator_fault(facts: RoundFacts, due_s: float, counts: Floats) -> CoordinatorFault | None:
+    if stalls := find_stalls(facts.summary, due_s):
+        return stalls
+    _, first_gateways, farms = np.unique(
+        [gateway.farm_id for gateway in facts.gateways], return_index=True, return_inverse=True
+    )
+    partitions = np.array([gateway.partition for gateway in facts.gateways], int)[first_gateways]
+    job_counts = np.bincount(farms, facts.sum_by_gateway(facts.sensors["phase"] != JobPhase.NONE))
+    is_active = np.bincount(farms, facts.sum_by_gateway(np.ones(len(facts.sensors)))) > 0
+
+    def find_limited_farms(*limits: RoundLimit) -> Mask:
+        limited_counts = np.bincount(farms, counts[:, np.isin(_LIMITS, limits)].sum(axis=1))
+        is_limited: Mask = (limited_counts > SPARE_JOB_FRACTION * job_counts)[is_active]
+        return is_limited
+
+    slow_owners = find_slow_owners(facts.summary, partitions[is_active], find_limited_farms(*_DELAY_LIMITS))
+    return slow_owners or find_shared_delay(partitions[is_active], find_limited_farms(RoundLimit.BACKHAUL))
+
+
+def _attribute_to_coordinator(
+    facts: RoundFacts, fault: CoordinatorFault, counts: Floats, is_fault: Mask
+) -> Floats:
+    """Return `counts` with the delays and the load in the partitions of `fault` as the coordinator's."""
+    is_affected = np.array([gateway.partition in fault.partitions for gateway in facts.gateways], bool)
+    is_effect = is_affected[:, None] & (np.isin(_LIMITS, _DELAY_LIMITS) | ~is_fault)
+    attributed = np.where(is_effect, 0.0, counts)
+    attributed[:, _CODES[RoundLimit.COORDINATOR]] += (counts * is_effect).clip(0).sum(axis=1)
+    return attributed
+
+
+def _describe_slow_publication(summary: RoundSummary) -> str:
+    """After the close, no farm has a part in the round."""
+    delay_s = (summary.publish_delay_s or 0.0) - summary.close_delay_s
+    if delay_s <= max(MIN_BACKHAUL_DELAY_S, (SLOW_ROUND_RATIO - 1) * summary.close_delay_s):
+        return ""
+    return f"; the coordinator then took {_format_delay(delay_s)} to publish it"
 
 
 def _omit_ordinary_losses(facts: RoundFacts, excess: Floats, is_fault: Mask) -> Floats:
@@ -378,7 +443,16 @@ def _compare_limits(facts: RoundFacts, counts: Floats, baseline: RoundFacts) -> 
         selected: Floats = np.insert(values, len(values), 0, axis=0)[rows]
         return selected
 
-    usual_counts = select_usual(_count_limits(baseline, baseline.summary.close_delay_s))
+    baseline_counts = _count_limits(baseline, baseline.summary.close_delay_s)
+    usual_counts = select_usual(baseline_counts)
+    # A gateway that was on standby in either round is compared with the baseline's mean per sensor.
+    was_on_standby = (
+        select_usual(np.array([gateway.is_on_standby for gateway in baseline.gateways], float)) > 0
+    )
+    lacks_baseline = was_on_standby | np.array([gateway.is_on_standby for gateway in facts.gateways], bool)
+    sensor_counts = facts.sum_by_gateway(np.ones(len(facts.sensors)))
+    mean_counts = baseline_counts.sum(axis=0) / max(len(baseline.sensors), 1)
+    usual_counts[lacks_baseline] = np.outer(sensor_counts[lacks_baseline], mean_counts)
     usual_job_counts = select_usual(baseline.sum_by_gateway(baseline.sensors["is_offload"]))
     capacities, usual_capacities = (
         np.array([gateway.capacity for gateway in item.gateways]) for item in (facts, baseline)
@@ -386,7 +460,9 @@ def _compare_limits(facts: RoundFacts, counts: Floats, baseline: RoundFacts) -> 
     low_fractions = facts.compute_low_charge_fractions() - select_usual(
         baseline.compute_low_charge_fractions()
     )
-    is_drained = (low_fractions > MIN_DRAINED_FRACTION) | _find_emptied_farms(facts, baseline)
+    is_drained = ((low_fractions > MIN_DRAINED_FRACTION) & ~was_on_standby) | _find_emptied_farms(
+        facts, baseline
+    )
     has_slowed = 2 * facts.estimate_goodput() < select_usual(baseline.estimate_goodput())
     has_shrunk = capacities < FULL_FRACTION * select_usual(usual_capacities)
     counts, is_fault = counts.copy(), np.tile(_IS_FAULT, (len(rows), 1))

@@ -192,6 +192,7 @@ class RoundSummary(Result, frozen=True, kw_only=True):
     farm_count: int = 0  # The farms that had connected, which sets each one's largest share of the weight.
     quality: Quality | None = None  # As known when the round opened.
     stalls: tuple[Stall, ...] = ()  # Until the close.
+    owners: tuple[str | None, ...] = ()  # By partition, at the end of a training round.
     validation: VersionScore | None = None  # Of a published `version`. Later records store it.
 
 

@@ -139,6 +139,7 @@ def summarize_round(view: View, now_s: float) -> RoundSummary:
         quorum=entry.quorum,
         is_quorum_lowered=entry.quorum < entry.settings.quorum,
         farm_count=count_farms(view),
+        owners=tuple(head.owner for head in view.heads),
         close_delay_s=entry.closed_at_s - entry.opened_at_s,
         publish_delay_s=delay_s if is_published else None,
         is_deadline_missed=not is_published or delay_s > entry.settings.deadline_s,

@@ -318,7 +318,9 @@ class Ledger:
         table.write_rows(np.append(senders, reports.rows["gateway"]), contact_at_s=now_s)
         table.write_rows(senders, takes_offers=reports.takes_offers)
         if self.spec:
-            table.write_rows(np.append(senders, reports.rows["gateway"]), is_on_standby=False)
+            heard = np.append(senders, reports.rows["gateway"])
+            # A gateway that joins the round has held its check-ins until now.
+            table.write_rows(heard[table.is_on_standby[heard]], is_on_standby=False, hold_until_s=now_s)
         if not len(numbers):
             return
         reconnected = senders[numbers >> SEQUENCE_BITS > table.report_number[senders] >> SEQUENCE_BITS]
