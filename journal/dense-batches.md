@@ -34,4 +34,8 @@ All figures are simulated, on a twelfth to a tenth of `platform`, unless stated.
   taken a job's duration later, which gave 14.7 to 17.4 s. Computing them from the own previous forecast as well gained about 0.3 s for 2% more jobs, and was dropped.
 - **A hold that was too long could not be shortened.** With the standby reports of the last round missing, a cohort seemed nearly empty, the target was late, and on real
   processes batches left after 85 s. A gateway without terms, or with an unusually late target, now reports again after half of the elapsed time.
+- **A sensor that failed silently held its farm's batch for most of the round.** The batch waited for its job until after the hold. The planner took the missing updates for
+  losses and extended the hold, and a reply after the hold restarted the wait. The simulator awaits only offloads, whose losses a gateway sees, so it never showed this. On real
+  processes, with the fault tests' fleet (200 sensors, a quorum of 50, 5% of the jobs lost) and a `job_cpu_s` of 30, the median round took 249 s and 103 jobs, against 40 s with
+  small batches. A job is now awaited only until shortly after its predicted end, and an ended hold stays ended: 56 s and 79 jobs. At a `job_cpu_s` of 2, both take 42 s. One run each.
 - **The download of version 0 as a first estimate of the uplink** was rejected on paper: when a whole fleet fetches, it measures the coordinator.

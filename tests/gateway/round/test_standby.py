@@ -93,11 +93,11 @@ def start_large_batches(sensor_ids):
     driver.check_in(0.0, sensor_id="idle")
     for sensor_id in sensor_ids:
         assert driver.check_in(0.0, sensor_id=sensor_id).reason is DecisionReason.FASTEST
-    return driver.core
+    return driver
 
 
 def test_large_batch_waits_only_for_the_jobs_that_end_by_its_hold():
-    core = start_large_batches("abc")
+    core = start_large_batches("abc").core
     core.record_update(5, 0, "a", BLOCKS)
     assert core.get_seal_time([]) == 12.0
     core.record_update(5, 0, "b", BLOCKS)
@@ -112,7 +112,7 @@ def test_gateway_without_terms_asks_again_during_a_long_hold(now_s, hold_s, repo
 
 
 def test_lost_job_does_not_delay_a_large_batch():
-    core = start_large_batches("ab")
+    core = start_large_batches("ab").core
     core.record_update(5, 0, "a", BLOCKS)
     core.record_lost_job(5, "b", 5.0)
     assert core.get_seal_time([]) == 6.0
@@ -120,9 +120,28 @@ def test_lost_job_does_not_delay_a_large_batch():
 
 @pytest.mark.parametrize(("sealed_at_s", "next_at_s"), [(9.0, 13.0), (50.0, 53.0), (568.0, 569.0)])
 def test_further_large_batch_waits_for_the_gap_but_not_past_the_close(sealed_at_s, next_at_s):
-    core = start_large_batches("abc")
+    core = start_large_batches("abc").core
     core.record_update(5, 0, "a", BLOCKS)
     core.record_update(5, 0, "b", BLOCKS)
     assert [group[2] for group in core.take_update_groups(sealed_at_s)] == [["a", "b"]]
     core.record_update(5, 0, "c", BLOCKS)
     assert core.get_seal_time([]) == next_at_s
+
+
+def renew_hold(driver, now_s, hold_s):
+    """Its reply has the same terms, and arrives at once."""
+    driver.exchange_report(now_s, now_s, terms=TERMS, hold_s=hold_s, batch_gap_s=3.0)
+
+
+def test_job_that_fails_silently_does_not_extend_later_holds():
+    driver = start_large_batches("ab")
+    driver.core.record_update(5, 0, "a", BLOCKS)
+    renew_hold(driver, 11.0, hold_s=20.0)
+    assert driver.core.get_seal_time([]) == 27.0
+
+
+def test_reply_after_the_hold_does_not_postpone_a_large_batch():
+    driver = start_large_batches("abc")
+    driver.core.record_update(5, 0, "a", BLOCKS)
+    renew_hold(driver, 11.9, hold_s=0.0)
+    assert driver.core.get_seal_time([]) == 12.0

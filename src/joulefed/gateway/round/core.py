@@ -311,7 +311,7 @@ class RoundCore:
         plan.is_on_standby = False
         plan.batches.gap_s = reply.batch_gap_s
         if reply.terms or assigned_ids or reply.batch_gap_s:
-            plan.batches.hold_until_s = origin_s + (reply.hold_s or 0.0)
+            plan.batches.record_hold(origin_s, reply.hold_s or 0.0)
         plan.terms, self._report_at_s, self._report_by_s = None, -math.inf, math.inf
         if terms := reply.terms:
             plan.terms = TimedTerms(terms, origin_s, view.close_at_s)

@@ -13,6 +13,9 @@ MAX_HELD_SLICE_COUNT = 16
 # after its hold, and at most until the second.
 AWAITED_JOB_FRACTION = 0.25
 LATE_JOB_FRACTION = 0.5
+# Past its predicted end. A sensor can fail silently, and the planner takes a late batch for lost jobs and
+# extends the hold, so waiting for the hold alone would repeat (journal/dense-batches.md).
+OVERDUE_JOB_FRACTION = 0.75
 
 
 def has_free_slot(in_flight_bytes: Sequence[int]) -> bool:
@@ -30,6 +33,11 @@ class BatchSchedule:
         self._finish_times_s: dict[str, float] = {}  # Predicted, of the jobs that have no result yet.
         self._not_before_s = -math.inf
 
+    def record_hold(self, now_s: float, hold_s: float) -> None:
+        """A reply states 0 for a hold that has ended. That must not restart the wait for late jobs."""
+        if hold_s or not -math.inf < self.hold_until_s <= now_s:
+            self.hold_until_s = now_s + hold_s
+
     def record_job(self, sensor_id: str, finish_at_s: float) -> None:
         self._finish_times_s[sensor_id] = finish_at_s
 
@@ -46,12 +54,12 @@ class BatchSchedule:
             return -math.inf
         if not self.gap_s:
             return self.hold_until_s
-        first_finish_s = min(self._finish_times_s.values(), default=math.inf)
-        if first_finish_s <= self.hold_until_s + AWAITED_JOB_FRACTION * self._job_cpu_s:
-            due_s = self.hold_until_s + LATE_JOB_FRACTION * self._job_cpu_s
-        else:  # A job that starts later could not join the batch.
-            due_s = self.hold_until_s - self._job_cpu_s
-        return max(due_s, self._not_before_s)
+        end_s = self.hold_until_s + AWAITED_JOB_FRACTION * self._job_cpu_s
+        finish_times_s = [time_s for time_s in self._finish_times_s.values() if time_s <= end_s]
+        overdue_at_s = max(finish_times_s, default=-math.inf) + OVERDUE_JOB_FRACTION * self._job_cpu_s
+        due_s = min(overdue_at_s, self.hold_until_s + LATE_JOB_FRACTION * self._job_cpu_s)
+        last_start_s = self.hold_until_s - self._job_cpu_s  # Of a job that could join the batch.
+        return max(due_s, last_start_s, self._not_before_s)
 
 
 class WaitingUpdates:
