@@ -49,7 +49,7 @@ gateways would block the rest; with it, any slower link overflows.
 | --- | --- |
 | loss, with additive increase | not built: mobile links lose packets whatever the replica does |
 | the total delivery rate | not built: with only slow gateways it grows once per transfer time |
-| packets waiting for the machine's own interface (`SO_MEMINFO`) | chosen: immediate, and blind to a gateway's own link. It cannot see a bottleneck in a router or a hypervisor |
+| packets waiting for the machine's own interface (`SO_MEMINFO`) | chosen: immediate, and blind to a gateway's own link. It cannot see a bottleneck in a router or a hypervisor, for which [a rate was added](serving-versions.md) |
 
 With `--sensors 100000 --link-mbps 100 --precision-bits 32`, one run on an overloaded machine sent the version in 13 s
 without a takeover. `benchmarks/alternatives/unpaced_fetches` turns the pacer off. That run was not completed, so what the
