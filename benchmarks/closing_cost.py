@@ -57,7 +57,7 @@ def has_receipt(reply: messages.BatchReply) -> bool:
 class Farm:
     def __init__(self, cluster: LocalCluster, farm_id: str, sensor_count: int) -> None:
         self.client = GatewayClient(cluster.issue_gateway_config(farm_id, "gateway"), farm_id)
-        self.sensor_ids = [f"sensor-{index}" for index in range(sensor_count)]
+        self.sensor_ids = [f"{farm_id}-sensor-{index}" for index in range(sensor_count)]
 
     async def connect(self, model: ModelSettings) -> None:
         connected = await self.client.send_request(messages.Connect(model.layout, messages.PROTOCOL_VERSION))
