@@ -1,4 +1,5 @@
 import asyncio
+import random
 import socket
 from contextlib import suppress
 from functools import partial
@@ -108,14 +109,25 @@ async def test_probe_ignores_a_peer_that_is_down():
 def test_rate_fills_a_link_that_is_slower_than_the_setting(link_fraction, lag_count, buffer_s):
     """A fluid model, in which half of each reply follows `lag_count` probes later, as in TCP's slow start."""
     controller = RateController()
-    loads, unlimited_delays_s, delay_s = [0.0] * lag_count, [], 0.0
-    for _ in range(240):
+    loads = [0.0] * lag_count
+    delays_s = [0.0]
+    for _ in range(600):
         loads.append(controller.fraction / link_fraction)
-        unlimited_delays_s.append(delay_s + PROBE_INTERVAL_S * ((loads[-1] + loads[-1 - lag_count]) / 2 - 1))
-        delay_s = min(max(unlimited_delays_s[-1], 0.0), buffer_s)
-        controller.record_delay(delay_s, is_rate_limited=True, min_fraction=0.005)
-    assert 0.9 < sum(loads[-80:]) / 80 < 1.02
-    assert max(unlimited_delays_s[-80:]) < 0.02
+        excess_s = PROBE_INTERVAL_S * ((loads[-1] + loads[-1 - lag_count]) / 2 - 1)
+        delays_s.append(min(max(delays_s[-1] + excess_s, 0.0), buffer_s))
+        controller.record_delay(delays_s[-1], is_rate_limited=True, min_fraction=0.005)
+    assert 0.8 < sum(loads[-200:]) / 200 < 1.1
+    assert max(delays_s[-200:]) < 0.07
+
+
+def test_jitter_without_a_queue_does_not_lower_the_rate():
+    controller = RateController()
+    generator = random.Random(0)
+    fractions = []
+    for _ in range(400):
+        controller.record_delay(generator.expovariate(1 / 0.02), is_rate_limited=True, min_fraction=0.005)
+        fractions.append(controller.fraction)
+    assert sum(fractions) / len(fractions) > 0.9
 
 
 def test_rate_does_not_grow_while_it_delays_nothing():

@@ -19,7 +19,8 @@ from joulefed.client.stream import NO_LINGER, resolve_address
 from joulefed.coordinator.log.records import View
 
 MAX_LINK_FRACTION = 0.9  # Of `round.link_bps`. Packet headers take another 5%.
-TARGET_DELAY_S = 0.006
+TARGET_DELAY_S = 0.015
+FILTER_COUNT = 4  # A queue delays this many probes in a row. The jitter of a virtual network does not.
 PROBE_INTERVAL_S = 0.025
 PROBE_TIMEOUT_S = 0.06  # Beyond the peer's base round trip. The packet was probably dropped.
 IDLE_PROBE_TIMEOUT_S = 2.0
@@ -27,8 +28,8 @@ BASE_SAMPLE_COUNT = 8
 JITTER_FRACTION = 0.25  # Of a base round trip, which does not count as a queue.
 # Per probe, as natural logarithms of the factor on the rate.
 MAX_INCREASE = 0.04
-MAX_DECREASE = 0.2
-TREND_GAIN = 0.2  # Of the overload that the queue's growth implies. More oscillates, since TCP adds a lag.
+MAX_DECREASE = 0.1
+TREND_GAIN = 0.1  # Of the overload that the queue's growth implies. More oscillates, since TCP adds a lag.
 
 _TCP_INFO_RTT = struct.Struct("68xI")  # Linux's `tcpi_rtt`, in microseconds.
 
@@ -47,13 +48,15 @@ class RateController:
 
     def __init__(self) -> None:
         self.fraction = 1.0
-        self._previous_delay_s = 0.0
+        self._delays_s = deque([0.0], maxlen=FILTER_COUNT)
 
     def record_delay(self, delay_s: float, is_rate_limited: bool, min_fraction: float) -> None:
         """Record one probe's queueing delay, and whether the rate has delayed a reply since the last one."""
-        overload = (delay_s - self._previous_delay_s) / PROBE_INTERVAL_S
-        self._previous_delay_s = delay_s
-        change = MAX_INCREASE * (1 - delay_s / TARGET_DELAY_S) - TREND_GAIN * overload
+        previous_queue_s = min(self._delays_s)
+        self._delays_s.append(delay_s)
+        queue_s = min(self._delays_s)
+        overload = (queue_s - previous_queue_s) / PROBE_INTERVAL_S
+        change = MAX_INCREASE * (1 - queue_s / TARGET_DELAY_S) - TREND_GAIN * overload
         change = min(max(change, -MAX_DECREASE), MAX_INCREASE if is_rate_limited else 0.0)
         self.fraction = min(max(self.fraction * math.exp(change), min_fraction), 1.0)
 
