@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -156,6 +157,24 @@ async def test_report_is_not_overdue_while_the_owner_gathers_reports(connected, 
     await wait_until(lambda: owner.requests)
     assert client._router.choose_next_action(time.monotonic() + 10.0) != Probe("a")
     report.cancel()
+
+
+async def test_failover_of_a_long_held_request_does_not_ask_partition_0(connected, monkeypatch):
+    client, owner, successor = connected
+    list_requests = []
+    monkeypatch.setattr(client, "_request_member_list", lambda: list_requests.append(None))
+    monkeypatch.setattr(gateway, "LIST_REQUEST_INTERVAL_S", 1000.0)
+    owner.reply = None
+    owner.requests.clear()
+    with monkeypatch.context() as patch:  # The request started long before the owner fails.
+        patch.setattr(gateway, "time", SimpleNamespace(monotonic=lambda: time.monotonic() - 2000.0))
+        task = asyncio.create_task(client.send_request(CHECK_INS))
+        await asyncio.sleep(0)
+    await wait_until(lambda: owner.requests)
+    owner.streams[0].abort_connection()
+    assert await task == FINAL_REPLY
+    assert successor.requests
+    assert list_requests == []
 
 
 async def test_gateway_of_a_closed_partition_gets_the_list_from_partition_0(tmp_path, monkeypatch):

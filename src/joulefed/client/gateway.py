@@ -29,7 +29,7 @@ MAX_BACKOFF_S = 15.0
 BACKOFF_FRACTION = 0.1  # Of the time since the first failure.
 MAX_QUEUED_RENEWALS = 8
 BACKOFF_RESET_S = 5.0  # A request that was held for this long has not been failing meanwhile.
-LIST_REQUEST_INTERVAL_S = 20.0  # While no replica answers.
+LIST_REQUEST_INTERVAL_S = 20.0  # While no replica answers. After a mere failover, it would flood partition 0.
 RECONNECT_DELAY_S = 2.0
 CONNECT_DEFERRED_ERROR = "the cluster answers, but does not admit this gateway yet"
 HEADER_BYTES = 100  # Of the frame, the TLS record and the packet.
@@ -68,7 +68,7 @@ class GatewayClient(AsyncClosable, StreamObserver):
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at_s = math.inf
         self._gathering_until_s = -math.inf
-        self._list_requested_at_s = -math.inf
+        self._list_request_due_s = math.inf  # Finite from a failure until a replica sends something.
         self._list_urls: set[str] = set()  # Of the streams that only ask for a newer member list.
         self._request_count = 0  # Without a final reply.
         self._is_closed = False
@@ -103,15 +103,15 @@ class GatewayClient(AsyncClosable, StreamObserver):
         started_at_s, attempt = time.monotonic(), request
         backoff = Backoff(BACKOFF_FRACTION, MAX_BACKOFF_S, BACKOFF_RESET_S)
         while (reply := await self._send_attempt(attempt)) is None or isinstance(reply, Retry):
+            if reply is None:
+                due_s = time.monotonic() + LIST_REQUEST_INTERVAL_S
+                self._list_request_due_s = min(self._list_request_due_s, due_s)
             is_overloaded = reply is not None and reply.cause is RetryCause.OVERLOADED
             if reply is not None and not is_overloaded and isinstance(request, messages.Connect):
                 self.last_error = CONNECT_DEFERRED_ERROR
             await backoff.wait_after_failure(reply.retry_after_s if reply else MIN_BACKOFF_S, is_overloaded)
             attempt = _add_report_age(request, time.monotonic() - started_at_s)
-            if (
-                reply is None
-                and time.monotonic() > max(started_at_s, self._list_requested_at_s) + LIST_REQUEST_INTERVAL_S
-            ):
+            if time.monotonic() > self._list_request_due_s:
                 self._request_member_list()
         self._close_list_streams()
         self.last_error = None
@@ -122,7 +122,7 @@ class GatewayClient(AsyncClosable, StreamObserver):
     def _request_member_list(self) -> None:
         """Ask partition 0: a restore may have lowered the partition count, and closed this farm's port."""
         self._close_list_streams()
-        self._list_requested_at_s = time.monotonic()
+        self._list_request_due_s = time.monotonic() + LIST_REQUEST_INTERVAL_S
         # A member that this list has as registered may have joined since.
         self._list_urls = {member.address.get_worker_url(0) for member in self._cache.membership.members}
         for url in self._list_urls - self._replicas.keys():
@@ -152,6 +152,7 @@ class GatewayClient(AsyncClosable, StreamObserver):
 
     def record_data(self, url: str) -> None:
         if url in self._replicas:
+            self._list_request_due_s = math.inf
             self._router.record_data(self._replicas[url], time.monotonic())
 
     def record_notice(self, url: str, notice: OwnerNotice) -> None:
