@@ -8,7 +8,7 @@ from blake3 import blake3
 
 _SEGMENT_LENGTH = 2**14  # Of a step, in a model without tensors.
 _LEVELS_PER_SPACING = 16
-_STEP_SPACING_RATIO = 4.3
+_STEP_SPACING_RATIO = 4.6
 _BATCH_SPACING_RATIO = 2.6
 _MAX_LEVEL_ERROR = 9  # Half a spacing, and half of the gap between two dithers.
 _LEVEL_TOLERANCE = 0.01  # For the float32 sum of the predecessor and the step.
