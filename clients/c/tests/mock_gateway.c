@@ -166,10 +166,12 @@ static uint8_t answer_slice(mock_gateway *gateway) {
         jf_write_float(jf_write_le32(observations + 8 * index, START_UNIX_S + 86400 * (index + 1)),
                        (float)(index % 2));
     }
-    struct slice_reply reply = {SERVED_VERSION,
-                                {slice_blocks, sizeof slice_blocks},
-                                {values, 4 * value_count},
-                                {observations, sizeof observations}};
+    struct slice_reply reply = {
+        .version = SERVED_VERSION,
+        .blocks = {slice_blocks, sizeof slice_blocks},
+        .values = {values, 4 * value_count},
+        .observations = {observations, sizeof observations},
+    };
     ENCODE_REPLY(slice_reply, &reply);
     return JF_COAP_CHANGED;
 }
