@@ -37,6 +37,7 @@ add_custom_command(
             --output-h ${generated}/messages.h --output-h-types ${generated}/messages_types.h
             --entry-types check-in-request check-in-reply airtime-request airtime-reply slice-request
             slice-reply readings-upload update-upload status-request job-status key-generation-hint
+            hyperparameter-map
     DEPENDS ${cddl}
     VERBATIM)
 add_library(joulefed_payloads STATIC ${payload_sources})

@@ -192,6 +192,7 @@ void jf_finish_slice(jf_sensor *sensor, jf_reply *reply) {
     }
     sensor->min_version = JF_MAX(sensor->min_version, job->base_version);
     job->training.platform = sensor->platform;
+    job->training.round_id = job->round_id;
     job->training.rows = jf_get_job_rows(sensor);
     jf_schedule_step(sensor, JF_STEP_TRAIN, 0);
 }

@@ -4,6 +4,7 @@
 #include "readings.h"
 #include <math.h>
 #include <messages_decode.h>
+#include <string.h>
 
 #define OBSERVATION_BYTES 8
 
@@ -44,6 +45,8 @@ jf_error jf_parse_slice(const jf_model *model, size_t length, uint64_t *version,
         .observation_count = (uint32_t)(reply.observations.len / OBSERVATION_BYTES),
         .encoded_blocks = buffer,
         .encoded_observations = reply.observations.value,
+        .hyperparameters_length =
+            (size_t)(buffer + length - reply.observations.value) - reply.observations.len,
     };
     /* Blocks and values move to lower addresses, so neither overwrites bytes that are still to be read. */
     jf_write_bytes(buffer, (jf_bytes){reply.blocks.value, reply.blocks.len});
@@ -66,6 +69,35 @@ uint32_t jf_get_block_index(const jf_training_job *job, uint32_t position) {
 jf_observation jf_get_observation(const jf_training_job *job, uint32_t index) {
     const uint8_t *encoded = job->encoded_observations + OBSERVATION_BYTES * index;
     return (jf_observation){jf_read_le32(encoded), jf_read_float(encoded + 4)};
+}
+
+static jf_hyperparameter convert_hyperparameter(const struct hyperparameter_map_tstrunion_r *entry) {
+    switch (entry->tstrunion_choice) {
+    case hyperparameter_map_tstrunion_bool_c:
+        return (jf_hyperparameter){.number = entry->Bool};
+    case hyperparameter_map_tstrunion_signed_counter_m_c:
+        return (jf_hyperparameter){.number = (double)entry->signed_counter_m};
+    case hyperparameter_map_tstrunion_float_c:
+        return (jf_hyperparameter){.number = entry->Float};
+    default:
+        return (jf_hyperparameter){.text = (const char *)entry->tstr.value, .text_length = entry->tstr.len};
+    }
+}
+
+bool jf_find_hyperparameter(const jf_training_job *job, const char *name, jf_hyperparameter *value) {
+    const uint8_t *encoded = job->encoded_observations + OBSERVATION_BYTES * job->observation_count;
+    struct zcbor_string key = {(const uint8_t *)name, strlen(name)};
+    struct hyperparameter_map map;
+    if (cbor_decode_hyperparameter_map(encoded, job->hyperparameters_length, &map, NULL) != ZCBOR_SUCCESS) {
+        return false;
+    }
+    for (size_t index = 0; index < map.tstrunion_count; index++) {
+        if (zcbor_compare_strings(&map.tstrunion[index].tstrunion_key, &key)) {
+            *value = convert_hyperparameter(&map.tstrunion[index]);
+            return true;
+        }
+    }
+    return false;
 }
 
 bool jf_find_row_after(const jf_training_job *job, int64_t unix_s, uint32_t *index) {

@@ -91,6 +91,7 @@ static void fuzz_slice(uint8_t block_size) {
     farm.config.model.block_size = block_size;
     farm.config.model.slice_buffer = (float *)copy_bytes(input);
     if (jf_parse_slice(&farm.config.model, input.length, &version, &job) == JF_OK) {
+        jf_find_hyperparameter(&job, "a", &(jf_hyperparameter){0});
         job.platform = &farm.platform;
         job.rows = farm.rows;
         CHECK(farm.config.model.train_slice(NULL, &job) <= (int32_t)job.observation_count);

@@ -62,6 +62,23 @@ static void test_published_slice_is_parsed(void) {
     CHECK(jf_get_observation(&job, 0).unix_s == 1750086400 && jf_get_observation(&job, 0).value == 1);
 }
 
+static void test_hyperparameters_of_each_type_are_found(void) {
+    jf_training_job job;
+    jf_hyperparameter value = {.number = 7};
+    CHECK_EQUAL(parse_slice(VECTOR_MESSAGES_SLICE_REPLY_HEX, 4, &job), JF_OK);
+    CHECK(!jf_find_hyperparameter(&job, "rate", &value));
+    CHECK_EQUAL(parse_slice("850044000000004400000000480000000000000000a46462696173f5646c6f737365687562657264"
+                            "72617465fb3f947ae147ae147b6573746570733b0000000100000000",
+                            1, &job),
+                JF_OK);
+    CHECK(!jf_find_hyperparameter(&job, "rat", &value) && value.number == 7);
+    CHECK(jf_find_hyperparameter(&job, "rate", &value) && value.number == 0.02 && value.text == NULL);
+    CHECK(jf_find_hyperparameter(&job, "steps", &value) && value.number == -4294967297);
+    CHECK(jf_find_hyperparameter(&job, "bias", &value) && value.number == 1);
+    CHECK(jf_find_hyperparameter(&job, "loss", &value));
+    CHECK(are_equal((jf_bytes){(const uint8_t *)value.text, value.text_length}, parse_hex("6875626572")));
+}
+
 static void test_inconsistent_slices_are_refused(void) {
     const char *replies[] = {
         "8400404040",                                 /* No blocks. */
@@ -96,6 +113,7 @@ int main(void) {
     RUN_TEST(test_unknown_elective_options_are_skipped);
     RUN_TEST(test_malformed_oscore_options_are_refused);
     RUN_TEST(test_published_slice_is_parsed);
+    RUN_TEST(test_hyperparameters_of_each_type_are_found);
     RUN_TEST(test_inconsistent_slices_are_refused);
     RUN_TEST(test_extreme_numbers_are_clamped);
 }

@@ -137,6 +137,7 @@ static void test_local_job_trains_and_reports_the_served_version(void) {
 }
 
 static int32_t train_in_three_calls(void *context, const jf_training_job *job) {
+    CHECK_EQUAL(job->round_id, FIRST_ROUND_ID);
     if (job->call_count < 2) {
         return JF_TRAINING_PENDING;
     }

@@ -32,6 +32,8 @@ extern "C" {
 /* The length of `jf_model.slice_buffer` that holds a slice of `block_count` blocks. */
 #define JF_SLICE_BUFFER_LENGTH(block_count, block_size)                                                      \
     ((block_count) * (1 + (block_size)) + 2 * JF_MAX_OBSERVATION_COUNT + 8)
+/* Add this for a model with hyperparameters: 16, each with a name and a text of 32 characters. */
+#define JF_HYPERPARAMETERS_LENGTH 657
 
 typedef enum {
     JF_OK,
@@ -125,6 +127,7 @@ typedef struct {
 typedef struct {
     const jf_platform *platform; /* For read_row. */
     jf_row_range rows;
+    uint64_t round_id;
     uint32_t block_count; /* Of the slice. */
     uint32_t block_size;
     float *values; /* block_count * block_size values. */
@@ -132,7 +135,14 @@ typedef struct {
     uint32_t call_count; /* Of earlier calls of train_slice for this job. */
     const uint8_t *encoded_blocks;
     const uint8_t *encoded_observations;
+    size_t hyperparameters_length; /* Of their encoding, which follows the observations. */
 } jf_training_job;
+
+typedef struct {
+    double number;    /* 0 or 1 for a Boolean. */
+    const char *text; /* UTF-8 without a terminator, or NULL if the value is not a text. */
+    size_t text_length;
+} jf_hyperparameter;
 
 typedef struct {
     uint32_t trainer_id; /* The CRC-32 of the cluster's `model.trainer`. */
@@ -193,6 +203,8 @@ void jf_receive_datagram(jf_sensor *sensor, unsigned gateway_index, uint8_t *dat
 /* For train_slice: the index in the model of the slice's block at `position`. */
 uint32_t jf_get_block_index(const jf_training_job *job, uint32_t position);
 jf_observation jf_get_observation(const jf_training_job *job, uint32_t index);
+/* Return false, and leave `value` unchanged, unless the operator has changed the trainer's default. */
+bool jf_find_hyperparameter(const jf_training_job *job, const char *name, jf_hyperparameter *value);
 /* Set `index` to the job's first row with a time after `unix_s`, or to rows.end. False if read_row fails. */
 bool jf_find_row_after(const jf_training_job *job, int64_t unix_s, uint32_t *index);
 
