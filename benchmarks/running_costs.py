@@ -3,7 +3,7 @@
 By default, a generator acts as the gateways of the reference fleet. With `--daemons`, that many `gateway run`
 processes train the example network instead, each for a farm of the mean size.
 
-The figures are those of the last round. The keepalives between rounds are measured for `IDLE_S`, and
+The figures are those of the last round. The traffic between rounds is measured for `--idle`, and
 extrapolated to the rest of the period.
 """
 
@@ -26,7 +26,7 @@ from joulefed.deployment.specification import choose_batch_interval, choose_part
 from joulefed.errors import JoulefedError
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import RoundSettings
-from load.command_line import parse_count, report_progress, run_benchmark
+from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
 from load.daemons import run_gateway
 from load.dense_gateway import SharingGateway
 from load.farm_round import StormGateway
@@ -77,11 +77,11 @@ async def measure_period(
     run_round: Callable[[], Awaitable[object]],
     read_counters: Callable[[], Awaitable[dict]],
     farm_count: int,
-    round_count: int,
+    options: argparse.Namespace,
 ) -> dict:
     counters = await read_counters()
     totals = [sum_traffic(counters)]
-    for _ in range(round_count):
+    for _ in range(options.rounds):
         started_at_s = time.monotonic()
         await run_round()
         counters |= await read_counters()
@@ -91,8 +91,8 @@ async def measure_period(
         )
     period_s = (await testbed.operator.get_status(include_replicas=False)).settings.period_s
     idle_s = period_s - (time.monotonic() - started_at_s)
-    await asyncio.sleep(IDLE_S)
-    idle = (sum_traffic(counters | await read_counters()) - totals[-1]) * idle_s / IDLE_S / farm_count
+    await asyncio.sleep(options.idle)
+    idle = (sum_traffic(counters | await read_counters()) - totals[-1]) * idle_s / options.idle / farm_count
     sent, received, headers = ((totals[-1] - totals[-2]) / farm_count + idle).tolist()
     (summary,) = await testbed.operator.list_rounds(1)
     stored = sum_blob_sizes(testbed, summary.round_id)
@@ -127,7 +127,7 @@ async def measure_generated_fleet(options: argparse.Namespace) -> dict:
         await connect_fleet(testbed, scenario, gateway_type)
         run_round = partial(measure_round, testbed, gateway_type, durations=PhaseDurations(settle_s=1.0))
         read_counters = partial(sample_generators, testbed)
-        return await measure_period(testbed, run_round, read_counters, scenario.farm_count, options.rounds)
+        return await measure_period(testbed, run_round, read_counters, scenario.farm_count, options)
 
 
 async def run_daemon_round(testbed: Testbed, read_counters: Callable[[], Awaitable[dict]]) -> None:
@@ -160,7 +160,7 @@ async def measure_daemons(options: argparse.Namespace) -> dict:
             await asyncio.sleep(SETTLE_S)
             read_counters = partial(asyncio.to_thread, daemon_farms.read_daemon_counters, pids, {})
             run_round = partial(run_daemon_round, testbed, read_counters)
-            return await measure_period(testbed, run_round, read_counters, options.daemons, options.rounds)
+            return await measure_period(testbed, run_round, read_counters, options.daemons, options)
 
 
 async def measure_running_costs(options: argparse.Namespace) -> dict:
@@ -175,6 +175,7 @@ if __name__ == "__main__":
     )
     parser.add_argument("--daemons", type=parse_count, help="number of farms; requires PyTorch and ss")
     parser.add_argument("--rounds", type=parse_count, default=3)
+    parser.add_argument("--idle", type=parse_duration, default=IDLE_S, help="seconds, within the period")
     parser.add_argument("--seed", type=parse_count, default=1)
     add_testbed_options(parser)
     run_benchmark(parser, measure_running_costs)
