@@ -14,6 +14,7 @@ import math
 import struct
 from collections.abc import Sequence
 from functools import cache
+from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
@@ -80,9 +81,14 @@ class DitheredValues(NamedTuple):
         values = self.levels.astype(np.float32)
         values[self.escape_indexes] = self.escape_levels
         start = 0
-        for length, scale in zip(self.lengths, self.scales, strict=True):
-            values[start : start + length] *= scale
-            start += length
+        first = 0
+        # One product per run of equal lengths: in a worker's threads, each NumPy call hands over the GIL.
+        for length, run in groupby(self.lengths):
+            count = len(list(run))
+            segments = values[start : start + count * length].reshape(count, length)
+            segments *= self.scales[first : first + count, None]
+            start += segments.size
+            first += count
         return values
 
 
