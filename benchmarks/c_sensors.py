@@ -103,7 +103,12 @@ async def run_fleet(directory, arguments):
     specifications = list_specifications(arguments.linux_count)
     quorum = len(specifications) * 8 // 10
     settings = RoundSettings(quorum=quorum, period_s=180, deadline_s=170)
-    options = {"replica_count": 3, "gateway_count": 2, "raw_bytes": 96000, "time_scale": arguments.time_scale}
+    options = {
+        "replica_count": 3,
+        "gateway_count": 2,
+        "raw_bytes": arguments.raw_bytes,
+        "time_scale": arguments.time_scale,
+    }
     async with CFleet(directory, specifications, settings, **options) as fleet:
         await restart_gateways(fleet, arguments.time_scale)
         await wait_for_round(fleet, arguments.round_count)
@@ -132,6 +137,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--linux-count", type=int, default=100)
     parser.add_argument("--round-count", type=int, default=5)
+    parser.add_argument("--raw-bytes", type=int, default=96000)
     parser.add_argument("--time-scale", type=int, default=1)
     parser.add_argument("--directory", type=Path, help="Keep the logs in this new directory.")
     arguments = parser.parse_args()
