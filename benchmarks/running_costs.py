@@ -13,7 +13,7 @@ import os
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
-from contextlib import ExitStack
+from contextlib import AsyncExitStack
 from functools import cache, partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -22,23 +22,27 @@ import numpy as np
 from msgspec.structs import replace
 
 from joulefed.client.stream import KEEPALIVE_OPTIONS
+from joulefed.deployment.ports import reserve_ports
 from joulefed.deployment.specification import choose_batch_interval, choose_partition_count
 from joulefed.errors import JoulefedError
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import RoundSettings
 from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
-from load.daemons import run_gateway
+from load.daemons import build_gateway_config, run_gateway
 from load.dense_gateway import SharingGateway
 from load.farm_round import StormGateway
 from load.farms import scale_reference_fleet
 from load.fleet import connect_fleet
+from load.scenario_rounds import prepare_model
 from load.storm import PhaseDurations, measure_round
 from load.testbed import Testbed, add_testbed_options, start_testbed
 from load.traffic import read_tcp_counters
 
 IDLE_S = 2 * KEEPALIVE_OPTIONS["TCP_KEEPIDLE"] + 2  # Two per stream.
 DAY_S = 86400
-SETTLE_S = 40.0  # After a round, for the fetches and the last reports of the daemons.
+PERIOD_S = RoundSettings(quorum=1).period_s
+DAEMON_PERIOD_S = 150.0  # The rest of PERIOD_S counts as idle.
+SETTLE_S = 20.0  # After a round, for the fetches and the last reports of the daemons.
 MEAN_FARM_SIZE = 133
 HEADER_BYTES = 52  # IPv4, and TCP with timestamps.
 SEGMENT_BYTES = 1448  # Loopback sends larger packets, so their number is raised by one per this many bytes.
@@ -75,6 +79,7 @@ def sum_blob_sizes(testbed: Testbed, round_id: int) -> Counter:
 async def measure_period(
     testbed: Testbed,
     run_round: Callable[[], Awaitable[object]],
+    stop_rounds: Callable[[], Awaitable[object]],
     read_counters: Callable[[], Awaitable[dict]],
     farm_count: int,
     options: argparse.Namespace,
@@ -89,14 +94,18 @@ async def measure_period(
         report_progress(
             f"bytes per farm (sent, received, headers): {(totals[-1] - totals[-2]) // farm_count}"
         )
-    period_s = (await testbed.operator.get_status(include_replicas=False)).settings.period_s
-    idle_s = period_s - (time.monotonic() - started_at_s)
+    idle_s = PERIOD_S - (time.monotonic() - started_at_s)
+    await stop_rounds()
+    counters |= await read_counters()
+    before_idle = sum_traffic(counters)
     await asyncio.sleep(options.idle)
-    idle = (sum_traffic(counters | await read_counters()) - totals[-1]) * idle_s / options.idle / farm_count
+    idle = (sum_traffic(counters | await read_counters()) - before_idle) * idle_s / options.idle / farm_count
     sent, received, headers = ((totals[-1] - totals[-2]) / farm_count + idle).tolist()
     (summary,) = await testbed.operator.list_rounds(1)
+    if summary.phase is not RoundPhase.PUBLISHED:
+        raise JoulefedError(f"the last round did not publish: {summary}")
     stored = sum_blob_sizes(testbed, summary.round_id)
-    rounds_per_day = DAY_S / period_s
+    rounds_per_day = DAY_S / PERIOD_S
     return {
         "update_count": summary.update_count,
         "stored_bytes_per_round": stored.total(),
@@ -123,21 +132,24 @@ async def measure_generated_fleet(options: argparse.Namespace) -> dict:
         scenario.build_round_settings(), batch_interval_s=choose_batch_interval(options.sensors)
     )
     partition_count = choose_partition_count(options.sensors)
-    async with start_testbed(options, settings, scenario.model, partition_count) as testbed:
+    async with AsyncExitStack() as stack:
+        model = stack.enter_context(prepare_model(scenario))
+        testbed = await stack.enter_async_context(start_testbed(options, settings, model, partition_count))
         await connect_fleet(testbed, scenario, gateway_type)
         run_round = partial(measure_round, testbed, gateway_type, durations=PhaseDurations(settle_s=1.0))
         read_counters = partial(sample_generators, testbed)
-        return await measure_period(testbed, run_round, read_counters, scenario.farm_count, options)
+        return await measure_period(
+            testbed, run_round, testbed.operator.pause, read_counters, scenario.farm_count, options
+        )
 
 
-async def run_daemon_round(testbed: Testbed, read_counters: Callable[[], Awaitable[dict]]) -> None:
+async def wait_for_next_round(testbed: Testbed, read_counters: Callable[[], Awaitable[dict]]) -> None:
     """Reads the counters every second, so that a connection that closes is counted."""
-    round_id, _ = await testbed.schedule_round()
-    while (summary := (await testbed.operator.list_rounds(1))[0]).round_id < round_id:
+    (previous,) = await testbed.operator.list_rounds(1)
+    while (summary := (await testbed.operator.list_rounds(1))[0]).round_id == previous.round_id:
         await read_counters()
         await asyncio.sleep(1.0)
-    if summary.phase is not RoundPhase.PUBLISHED:
-        raise JoulefedError(f"round {round_id} did not publish: {summary}")
+    report_progress(f"round {summary.round_id}: {summary.phase}, {summary.update_count} updates")
     await asyncio.sleep(SETTLE_S)
 
 
@@ -146,21 +158,36 @@ async def measure_daemons(options: argparse.Namespace) -> dict:
     from quality.synthetic_farms import generate_farms
 
     os.environ["PYTHONPATH"] = str(Path(__file__).parent)
-    # The quorum is the reference fleet's per farm, so the privacy noise is that of a fleet of `--daemons`.
-    settings = RoundSettings(quorum=options.daemons * MEAN_FARM_SIZE // 4, force_rounds=True)
+    quorum = options.daemons * MEAN_FARM_SIZE // 4
+    settings = RoundSettings(
+        quorum=quorum, period_s=DAEMON_PERIOD_S, deadline_s=DAEMON_PERIOD_S, force_rounds=True
+    )
     generator = np.random.default_rng(options.seed)
-    with TemporaryDirectory() as directory, ExitStack() as daemons:
-        model = daemon_farms.create_model(Path(directory))
-        async with start_testbed(options, settings, model, 1) as testbed:
-            configs = [
-                daemon_farms.enroll_farm(testbed.cluster, model, farm, generator)
-                for farm in generate_farms(options.daemons, options.seed, MEAN_FARM_SIZE)
-            ]
-            pids = {daemons.enter_context(run_gateway(config)).pid for config in configs}
+    async with AsyncExitStack() as stack:
+        model = daemon_farms.create_model(Path(stack.enter_context(TemporaryDirectory())))
+        testbed = await stack.enter_async_context(start_testbed(options, settings, model, 1))
+        pids = set()
+        sensor_configs = []
+        for farm in generate_farms(options.daemons, options.seed, MEAN_FARM_SIZE):
+            port = stack.enter_context(reserve_ports("127.0.0.1"))
+            fields = {"listen_port": port, "job_cpu_s": daemon_farms.JOB_S, "model": model}
+            config = build_gateway_config(testbed.cluster, farm.farm_id, **fields)
+            sensor_configs += daemon_farms.enroll_farm(config, farm, options.mqtt, generator)
+            pids.add(stack.enter_context(run_gateway(config)).pid)
+        await asyncio.sleep(2 * SETTLE_S)
+        sensors = await stack.enter_async_context(AsyncExitStack())
+        await daemon_farms.start_sensors(sensor_configs, sensors)
+        await asyncio.sleep(SETTLE_S)
+        await testbed.operator.resume()
+
+        async def stop_rounds() -> None:
+            await testbed.operator.pause()
+            await sensors.aclose()
             await asyncio.sleep(SETTLE_S)
-            read_counters = partial(asyncio.to_thread, daemon_farms.read_daemon_counters, pids, {})
-            run_round = partial(run_daemon_round, testbed, read_counters)
-            return await measure_period(testbed, run_round, read_counters, options.daemons, options)
+
+        read_counters = partial(asyncio.to_thread, daemon_farms.read_daemon_counters, pids, {})
+        run_round = partial(wait_for_next_round, testbed, read_counters)
+        return await measure_period(testbed, run_round, stop_rounds, read_counters, options.daemons, options)
 
 
 async def measure_running_costs(options: argparse.Namespace) -> dict:
@@ -174,6 +201,7 @@ if __name__ == "__main__":
         "--dense-parameters", type=parse_count, help="every sensor trains a model of this size"
     )
     parser.add_argument("--daemons", type=parse_count, help="number of farms; requires PyTorch and ss")
+    parser.add_argument("--mqtt", action="store_true", help="the daemons have MQTT sensors, not CoAP ones")
     parser.add_argument("--rounds", type=parse_count, default=3)
     parser.add_argument("--idle", type=parse_duration, default=IDLE_S, help="seconds, within the period")
     parser.add_argument("--seed", type=parse_count, default=1)

@@ -1,28 +1,36 @@
 """Farms of the reference fleet's mean size, whose `gateway run` daemons train the example network.
 
-Each daemon checks in and trains for its sensors, as for those behind an MQTT broker. Requires PyTorch.
+Their sensors are reference sensors that offload over CoAP, or MQTT sensors. Requires PyTorch.
 """
 
+import asyncio
 import re
 import subprocess
 import time
 from collections.abc import Collection
+from contextlib import AsyncExitStack
 from pathlib import Path
 
 import numpy as np
+import structlog
 from safetensors.torch import save_file
 
-from joulefed.deployment.local import LocalCluster
-from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.config import GatewayConfig, format_coap_uri
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.gateway.store.readings import ReadingsStore
+from joulefed.learning.series import Readings
 from joulefed.modelfile import count_named_parameters
+from joulefed.protocol.sensor_keys import derive_master_secret
 from joulefed.protocol.settings import ModelSettings
-from load.daemons import build_gateway_config
+from joulefed.sensor.config import FileSensorConfig, GatewayAddress
+from joulefed.sensor.device import Sensor
+from joulefed.sensor.file_hardware import FileHardware
+from joulefed.sensor.transport import SensorTransport
 from quality.federation import NetworkTrainer, create_trainer
 from quality.synthetic_farms import DAY_S, Farm
 
 JOB_S = 4.0  # The reference fleet's.
+SENSOR_ROW_COUNT = 24 * 14  # A check-in needs some labelled days. The gateway has the older rows.
 _COUNTER_NAMES = ("bytes_acked", "bytes_received", "segs_out", "segs_in")
 
 
@@ -46,28 +54,57 @@ def create_model(directory: Path) -> ModelSettings:
     )
 
 
-def enroll_farm(cluster: LocalCluster, model: ModelSettings, farm: Farm, generator) -> GatewayConfig:
+def enroll_farm(
+    config: GatewayConfig, farm: Farm, is_mqtt: bool, generator: np.random.Generator
+) -> list[FileSensorConfig]:
     """Store the farm's sensors, with a season of readings and labels that ends today."""
-    config = build_gateway_config(cluster, farm.farm_id, listen_port=0, job_cpu_s=JOB_S, model=model)
-    blocks = np.arange(model.layout.block_count, dtype="<u4").tobytes()
-    plots = {generator.bytes(8).hex(): plot for plot in farm.plots}
+    directory = config.data_directory
+    blocks = np.arange(config.model.layout.block_count, dtype="<u4").tobytes()
     shift_s = (int(time.time()) - int(farm.plots[0].readings.times_s[-1])) // DAY_S * DAY_S
-    with FarmStore(config.data_directory) as store:
-        store.add_sensors(
-            SensorRecord(sensor_id=key, plot_id=key, blocks=blocks, master_secret=b"", is_mqtt=True)
-            for key in plots
-        )
-        store.add_observations(
-            (key, int(time_s) + shift_s, float(value))
-            for key, plot in plots.items()
-            for time_s, value in zip(*plot.true_labels, strict=True)
-        )
-    with ReadingsStore(
-        config.data_directory, PacedTrainer.channel_names, config.readings_quota_bytes
-    ) as store:
-        for key, plot in plots.items():
-            store.import_readings({key: plot.readings._replace(times_s=plot.readings.times_s + shift_s)})
-    return config
+    uri = format_coap_uri("udp", config.listen_host, config.listen_port)
+    sensors = []
+    with (
+        FarmStore(directory) as store,
+        ReadingsStore(directory, PacedTrainer.channel_names, config.readings_quota_bytes) as readings_store,
+    ):
+        for plot in farm.plots:
+            sensor_id = generator.bytes(8).hex()
+            sensor = FileSensorConfig(
+                sensor_id=sensor_id,
+                secret=generator.bytes(16),
+                gateways=(GatewayAddress(config.gateway_id, uri, generator.uniform(150e3, 4e6)),),
+                model=config.model,
+                readings_file=directory / f"{sensor_id}.csv",
+                state_file=directory / f"{sensor_id}.json",
+                slice_bytes=4 * config.model.parameter_count,
+                train_j=100.0,  # More than it stores, so it offloads.
+            )
+            master_secret = b"" if is_mqtt else derive_master_secret(sensor.secret, config.gateway_id, 0)
+            fields = {"blocks": blocks, "master_secret": master_secret, "is_mqtt": is_mqtt}
+            store.add_sensors([SensorRecord(sensor_id=sensor_id, plot_id=sensor_id, **fields)])
+            labels = zip(plot.true_labels.times_s.tolist(), plot.true_labels.values.tolist(), strict=True)
+            store.add_observations((sensor_id, time_s + shift_s, value) for time_s, value in labels)
+            readings = plot.readings._replace(times_s=plot.readings.times_s + shift_s)
+            readings_store.import_readings({sensor_id: readings})
+            _write_newest_readings(sensor.readings_file, readings)
+            sensors.append(sensor)
+    return [] if is_mqtt else sensors
+
+
+def _write_newest_readings(path: Path, readings: Readings) -> None:
+    rows = np.column_stack(readings)[-SENSOR_ROW_COUNT:]
+    header = ",".join(("time", *PacedTrainer.channel_names))
+    np.savetxt(path, rows, ("%d", "%.1f", "%.1f"), ",", header=header, comments="")
+
+
+async def start_sensors(configs: list[FileSensorConfig], stack: AsyncExitStack) -> None:
+    """Run reference sensors on this event loop, until `stack` closes."""
+    structlog.configure(wrapper_class=structlog.make_filtering_bound_logger("error"))
+    trainer = create_trainer()
+    for config in configs:
+        transport = await stack.enter_async_context(SensorTransport())
+        sensor = Sensor(config, FileHardware(config, trainer), transport, trainer)
+        stack.callback(asyncio.create_task(sensor.run()).cancel)
 
 
 def read_daemon_counters(pids: Collection[int], counters: dict) -> dict[tuple, tuple[int, ...]]:
