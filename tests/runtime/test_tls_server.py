@@ -1,9 +1,11 @@
 import asyncio
 import os
+import select
 import socket
+import ssl
 import struct
+from contextlib import ExitStack, suppress
 from datetime import datetime
-from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -11,12 +13,13 @@ import uvloop
 
 from joulefed.deployment.certificates import Authority
 from joulefed.protocol.identity import Role
-from joulefed.runtime import tls_server
-from joulefed.runtime.tls_server import TlsAcceptor
+from joulefed.runtime import tls_acceptor, tls_server
+from joulefed.runtime.tls_acceptor import TlsAcceptor
 from joulefed.tls import create_client_context, create_server_context
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 HOST = "127.0.0.1"
+DEFERRED_PROTOCOL = "deferred/1"
 LARGE_DATA = os.urandom(2**20) * 12  # More than the kernel's socket buffers hold.
 
 
@@ -50,8 +53,8 @@ class Listener:
         async def run_server():
             loop, context = asyncio.get_running_loop(), create_server_context(self._files)
             loop.set_exception_handler(lambda _, details: errors.append(details.get("exception")))
-            create_acceptor = partial(TlsAcceptor, context, self._create_protocol, handshake_timeout_s)
-            server = await loop.create_server(create_acceptor, HOST, 0)
+            server = TlsAcceptor(context, self._create_protocol, handshake_timeout_s, DEFERRED_PROTOCOL)
+            await server.start_listening(HOST, 0)
             self.address = server.sockets[0].getsockname()
             await asyncio.wait_for(test(), TIMEOUT_S)
             server.close()
@@ -66,6 +69,16 @@ class Listener:
         await wait_until(lambda: len(self.protocols) > count)
         return reader, writer, self.protocols[-1]
 
+    def send_hello(self, protocol):
+        """Return a socket that has sent its ClientHello, without a turn of the event loop."""
+        context, output = create_client_context(self._files), ssl.MemoryBIO()
+        context.set_alpn_protocols([protocol])
+        with suppress(ssl.SSLWantReadError):
+            context.wrap_bio(ssl.MemoryBIO(), output, server_hostname=HOST).do_handshake()
+        connection = socket.create_connection(self.address)
+        connection.sendall(output.read())
+        return connection
+
     def _create_protocol(self, transport):
         self.protocols.append(RecordingProtocol(transport))
         return self.protocols[-1]
@@ -75,6 +88,21 @@ class Listener:
 def listener(tmp_path):
     authority = Authority.create(tmp_path / "authority")
     return Listener(authority.issue_certificate(tmp_path, Role.REPLICA, "replica", host=HOST))
+
+
+def test_other_handshake_overtakes_the_deferred_ones_which_all_follow(listener, monkeypatch):
+    monkeypatch.setattr(tls_acceptor, "MAX_HANDSHAKE_TIME_S", 0.0)  # One per iteration.
+
+    async def connect_clients():
+        with ExitStack() as stack:
+            deferred = [stack.enter_context(listener.send_hello(DEFERRED_PROTOCOL)) for _ in range(50)]
+            other = stack.enter_context(listener.send_hello("http/1.1"))
+            while not select.select([other], [], [], 0)[0]:
+                await asyncio.sleep(0)
+            assert len(select.select(deferred, [], [], 0)[0]) < 10
+            await wait_until(lambda: len(select.select(deferred, [], [], 0)[0]) == len(deferred))
+
+    assert listener.run_test(connect_clients) == []
 
 
 def test_large_data_arrives_intact_in_both_directions_with_flow_control(listener):

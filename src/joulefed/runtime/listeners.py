@@ -15,13 +15,14 @@ def bind_tcp_socket(address: tuple[Any, ...]) -> socket.socket:
 
 
 async def start_tcp_server(
-    create_protocol: Callable[[], asyncio.BaseProtocol], host: str, port: int, backlog: int = 128
+    create_protocol: Callable[[], asyncio.BaseProtocol], host: str, port: int, start_serving: bool = True
 ) -> asyncio.Server:
     """Listen on every address of `host`."""
     loop = asyncio.get_running_loop()
     if _is_dual_stack(host):
-        return await loop.create_server(create_protocol, sock=bind_tcp_socket((host, port)), backlog=backlog)
-    return await loop.create_server(create_protocol, host, port, backlog=backlog)
+        listener = bind_tcp_socket((host, port))
+        return await loop.create_server(create_protocol, sock=listener, start_serving=start_serving)
+    return await loop.create_server(create_protocol, host, port, start_serving=start_serving)
 
 
 def _is_dual_stack(host: str) -> bool:

@@ -5,14 +5,13 @@ connection, and a BIO never shrinks. A worker has thousands of connections that 
 few times a period, so those buffers were a quarter of its memory (journal/memory.md).
 
 Here OpenSSL reads and writes the non-blocking socket itself, and frees its record buffers when they are
-empty. The event loop only accepts connections and reports their readiness. The context must require TLS 1.3:
+empty. The event loop only reports their readiness. The context must require TLS 1.3:
 without renegotiation, a read never waits for a writable socket, nor a write for a readable one.
 
 TLS checks the dates only at the handshake. Here a connection also ends when the peer's certificate expires.
 """
 
 import asyncio
-import errno
 import math
 import os
 import socket
@@ -21,10 +20,9 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from datetime import UTC, datetime
-from typing import cast
+from functools import partial
 
 from joulefed.runtime.frames import FrameProtocol
-from joulefed.runtime.limits import descriptor_guard
 
 RECORD_BYTES = 2**14  # The largest plaintext of a TLS record. A read returns at most one record.
 MAX_RECORDS_PER_READ = 16
@@ -33,44 +31,17 @@ CLOSE_TIMEOUT_S = 30.0
 MAX_EXPIRY_CHECK_INTERVAL_S = 60.0  # The wall clock can jump.
 
 ProtocolFactory = Callable[["TlsTransport"], asyncio.Protocol | FrameProtocol]
-
-
-class TlsAcceptor(asyncio.Protocol):
-    """The protocol of a plain `create_server`. It moves each accepted socket to a `TlsTransport`.
-
-    `create_protocol` is called after the handshake, so it can depend on the certificate and on ALPN.
-    """
-
-    def __init__(
-        self, context: ssl.SSLContext, create_protocol: ProtocolFactory, handshake_timeout_s: float
-    ) -> None:
-        self._context = context
-        self._create_protocol = create_protocol
-        self.handshake_timeout_s = handshake_timeout_s
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        try:
-            duplicate = transport.get_extra_info("socket").dup()
-        except OSError as error:
-            if error.errno in (errno.EMFILE, errno.ENFILE):
-                descriptor_guard.record_refusal()
-        else:
-            if descriptor_guard.admit_descriptor(duplicate.fileno()):
-                self.serve_socket(duplicate)
-            else:
-                duplicate.close()
-        cast(asyncio.Transport, transport).abort()
-
-    def serve_socket(self, connection: socket.socket) -> None:
-        """Take ownership of `connection`, and start its handshake."""
-        with suppress(OSError), connection:
-            wrapped = self._context.wrap_socket(connection, server_side=True, do_handshake_on_connect=False)
-            TlsTransport(wrapped, self._create_protocol, self.handshake_timeout_s)
+# Is called when the client's first bytes have arrived, with the function that starts the handshake.
+HandshakeScheduler = Callable[[ssl.SSLSocket, Callable[[], None]], None]
 
 
 class TlsTransport(asyncio.Transport):
     def __init__(
-        self, connection: ssl.SSLSocket, create_protocol: ProtocolFactory, handshake_timeout_s: float
+        self,
+        connection: ssl.SSLSocket,
+        create_protocol: ProtocolFactory,
+        handshake_timeout_s: float,
+        schedule_handshake: HandshakeScheduler,
     ) -> None:
         self._extra_info: dict[str, object] = {"socket": connection, "ssl_object": connection}
         super().__init__(self._extra_info)
@@ -85,7 +56,7 @@ class TlsTransport(asyncio.Transport):
         self._timeout = self._loop.call_later(handshake_timeout_s, self.abort)
         self._expiry_unix_s = math.inf
         connection.setblocking(False)
-        self._loop.add_reader(self._descriptor, self._continue_handshake, create_protocol)
+        self._loop.add_reader(self._descriptor, self._handle_hello, create_protocol, schedule_handshake)
 
     def is_closing(self) -> bool:
         return self._is_closing
@@ -143,6 +114,17 @@ class TlsTransport(asyncio.Transport):
             self._socket.close()
             self._loop.call_soon(self._protocol.connection_lost, error)
             self._protocol = asyncio.Protocol()
+
+    def _handle_hello(self, create_protocol: ProtocolFactory, schedule_handshake: HandshakeScheduler) -> None:
+        self._loop.remove_reader(self._descriptor)
+        schedule_handshake(self._socket, partial(self._start_handshake, create_protocol))
+
+    def _start_handshake(self, create_protocol: ProtocolFactory) -> None:
+        if self._is_closing or self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            self.abort()  # The client has stopped waiting.
+            return
+        self._loop.add_reader(self._descriptor, self._continue_handshake, create_protocol)
+        self._continue_handshake(create_protocol)
 
     def _continue_handshake(self, create_protocol: ProtocolFactory) -> None:
         self._loop.remove_writer(self._descriptor)

@@ -9,7 +9,7 @@ import socket
 from contextlib import closing, suppress
 
 from joulefed.runtime.tasks import BackgroundTasks
-from joulefed.runtime.tls_server import TlsAcceptor
+from joulefed.runtime.tls_acceptor import TlsAcceptor
 
 MAX_REQUEST_BYTES = 8192
 TLS_HANDSHAKE_BYTE = b"\x16"

@@ -15,7 +15,6 @@ from joulefed.errors import JoulefedError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S
 from joulefed.runtime.fsync import sync_file_system
-from joulefed.runtime.listeners import start_tcp_server
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.factory import uses_etcd
 from joulefed.storage.pilot_marker import ClockGapDetector
@@ -89,17 +88,16 @@ async def _serve_api(driver: GateDriver, detector: ClockGapDetector) -> AsyncIte
     await runner.setup()
     context, create_handler = create_server_context(driver.config.tls), runner.server
     assert create_handler is not None
+    acceptor = LivenessAcceptor(context, lambda _: create_handler(), HANDSHAKE_TIMEOUT_S)
     try:
-        server = await start_tcp_server(
-            lambda: LivenessAcceptor(context, lambda _: create_handler(), HANDSHAKE_TIMEOUT_S), host, port
-        )
+        await acceptor.start_listening(host, port)
     except OSError as error:
         await driver.close()
         raise JoulefedError(f"cannot listen on host={host} port={port}: {error}") from error
     try:
         yield changes
     finally:
-        server.close()
+        acceptor.close()
         await runner.cleanup()
 
 

@@ -35,12 +35,11 @@ from joulefed.protocol.messages import Rejected, Retry
 from joulefed.protocol.operator import GatewayGenerations
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S, PEER_PROTOCOL_NAME
-from joulefed.runtime.listeners import start_tcp_server
-from joulefed.runtime.tls_server import TlsAcceptor, TlsTransport
+from joulefed.runtime.tls_acceptor import TlsAcceptor
+from joulefed.runtime.tls_server import TlsTransport
 from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.tls import VERIFY_NO_CHECK_TIME, create_server_context, has_expired
 
-LISTEN_BACKLOG = 4096
 EXPIRED_STREAM_TIMEOUT_S = 60.0
 MAX_JSON_BYTES = 2**20
 STREAM_ROLES = {STREAM_PROTOCOL_NAME: Role.GATEWAY, PEER_PROTOCOL_NAME: Role.REPLICA}  # By ALPN protocol.
@@ -81,13 +80,9 @@ class Server:
         host, port = config.bind_host, config.address.get_worker_port(partition)
         context = create_server_context(config.tls, [*STREAM_ROLES, "http/1.1"])
         context.verify_flags |= VERIFY_NO_CHECK_TIME
+        acceptor = TlsAcceptor(context, create_protocol, HANDSHAKE_TIMEOUT_S, STREAM_PROTOCOL_NAME)
         with translate_errors(OSError, f"cannot listen on {host}:{port}", JoulefedError):
-            await start_tcp_server(
-                partial(TlsAcceptor, context, create_protocol, HANDSHAKE_TIMEOUT_S),
-                host,
-                port,
-                backlog=LISTEN_BACKLOG,
-            )
+            await acceptor.start_listening(host, port)
 
     async def serve_clients(self, worker: Worker) -> None:
         """Answer gateways and operators, and follow revocations and ownership, until cancelled."""
