@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import torch
 from torch import Tensor
+from torch.nn.functional import normalize
 
 from quality.federation import build_inputs
 from quality.synthetic_farms import Farm
@@ -179,7 +180,7 @@ class Estimator:
         for _ in range(MATCHING_STEP_COUNT):
             windows = self.centroids + offsets @ self._basis
             update = compute_update(self.layers, windows, self.bits, self.shares)
-            loss = offsets.square().sum() / 2 - gain * (update @ observation.values) / update.norm()
+            loss = offsets.square().sum() / 2 - gain * (normalize(update, dim=0) @ observation.values)
             optimizer.zero_grad()
             loss.backward()
             optimizer.step()
@@ -189,7 +190,7 @@ class Estimator:
     @cached_property
     def _unit_updates(self) -> Tensor:
         updates = [compute_update(self.layers, part, self.bits, self.shares) for part in self.pool.split(250)]
-        return torch.nn.functional.normalize(torch.cat(updates), dim=1)
+        return normalize(torch.cat(updates), dim=1)
 
     @cached_property
     def _principal_components(self) -> tuple[Tensor, Tensor, Tensor, Tensor]:
