@@ -12,13 +12,8 @@ from importlib import import_module
 from joulefed.errors import InputError
 
 
-def compute_rho(signal_ratio: float) -> float:
-    """Return the zCDP of a Gaussian mechanism whose sensitivity is `2 * signal_ratio` standard deviations."""
-    return (2 * signal_ratio) ** 2 / 2
-
-
 def compute_signal_ratio(rho: float) -> float:
-    """Invert `compute_rho`."""
+    """Return the highest ratio with `rho`, which is (2 * ratio) ** 2 / 2 for a Gaussian mechanism."""
     return math.sqrt(rho / 2)
 
 

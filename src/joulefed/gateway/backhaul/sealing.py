@@ -9,7 +9,7 @@ import structlog
 from msgspec.structs import replace
 
 from joulefed.errors import JoulefedError
-from joulefed.gateway.backhaul.accountant import compute_max_rho, compute_rho, compute_signal_ratio
+from joulefed.gateway.backhaul.accountant import compute_max_rho, compute_signal_ratio
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.privacy_ledger import PrivacyLedger, load_ledger, save_ledger
 from joulefed.gateway.store.update_pool import PartialSum
@@ -121,7 +121,8 @@ class BatchSealer:
         is_trained = None
         if self.is_formal:
             signal_ratio = min(signal_ratio, compute_signal_ratio(self._max_batch_rho))
-            ledger = replace(ledger, spent_rho=ledger.spent_rho + compute_rho(signal_ratio))
+            # Also for a lower ratio, which can depend on how many observations the readings cover.
+            ledger = replace(ledger, spent_rho=ledger.spent_rho + self._max_batch_rho)
         elif table.tensors:
             # Noise would destroy a frozen layer or a constant table, which the tensor table may not mark.
             # Once a tensor has changed it always gets noise, so that no later batch shows whether it did.
