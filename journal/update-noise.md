@@ -1,0 +1,79 @@
+# Noise in a custom model's updates
+
+## Problem
+
+A stored batch of release 0.4.0 let an operator recover a plot's hourly readings to 0.2 °C, at any precision. Two goals were set: no estimate gains 10% on its prior, over up to 672 rounds,
+and the example network stays within 6% of central training with 100 farms. **No setting that was measured meets both.** The default meets the second, and misses the first against a Bayesian estimate.
+Every figure here is simulated, on synthetic farms.
+
+## The mechanism
+
+| option | result |
+| --- | --- |
+| A fixed noise per round | Repetition averages it away. Sized for 672 rounds, it wastes the budget, since a model learns in its first 30. Rejected on paper |
+| Noise that is keyed by the days, so that repetition gains nothing | The difference of two rounds would have no noise. Rejected on paper |
+| A lifetime budget per day of readings | Spent days leave training, and most farms would soon sit out. Not built |
+| A clip norm that adapts to the updates' norm | 500,000 noised values reveal that norm exactly. A large norm, as Adam's, would also bring noise that destroys the model. Rejected on paper |
+| Noise that grows as the budget shrinks | A spent farm pollutes the fleet's mean, and the coordinator's bound has no limit. Rejected on paper |
+| **Constant noise, and a clip norm that shrinks with a token bucket** | Chosen |
+
+The farm's mean is clipped, not each sensor's update. Ten updates of norm 0.2 have a mean of about 0.08, so that wastes less of the ratio, and the sensor count drops out.
+Resealing needs no rule: it is one more batch. A batch's noise is proportional to √(quorum / members), so a version's noise does not depend on how updates are divided into batches.
+The noise is Box-Muller on `os.urandom`, so there is no seed. The rounding's seed and the digest are computed from the noised values.
+
+Other fields: the trainer's example count could hold readings, so the weight is the job's observation count. Leaving unchanged tensors without noise would leak a bit per tensor and round,
+so the decision is stored and leaks once. Exact validation losses of 672 versions are 672 equations in the held-out readings, so they get noise too. No estimate was run against those losses.
+
+## What the ratio reveals
+
+`benchmarks/reading_recovery.py --trials 36` seals through the gateway's code. It has a network of 8,321 parameters, untrained and trained, 1 and 30 sensors, and four precisions.
+The table has the worst case of each kind, in percent gained on the prior, as the mean of the precisions.
+
+| days, batches | row space | gradient matching | posterior mean | regression | level known: posterior | regression |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1, no noise | 100 | 75 | 75 | 85 | 41 | 72 |
+| 1, 672 rounds | −2 | 3 | 8 | 7 | 7 | 6 |
+| 4, 672 rounds | 0 | −2 | 9 | 9 | 9 | 10 |
+| 32, no noise | 35 | 3 | 78 | 51 | 7 | 26 |
+| 32, 672 rounds | 0 | −3 | 27 | 17 | 10 | 9 |
+| 32, 672 rounds at a ratio of 1.5 | 0 | −1 | 10 | 10 | 4 | 5 |
+| 32 with one dominant, 672 rounds | 0 | 3 | 36 | 26 | 28 | 22 |
+| the same at 1.5 | 0 | 2 | 11 | 10 | 9 | 8 |
+
+- After 1 round no cell exceeds 8. After 96 the gains are most of the final ones. Sealing one round 672 times gains at most 7 for 1 day and 24 for 32.
+- Single precisions have standard errors of up to 9, and scatter accordingly. For 1 day, gradient matching reached 10.3 ± 5.1 in one cell, and the posterior mean 15.6 ± 4.3.
+- Two columns are weak evidence at 32 days, because they also fail without noise: gradient matching, and the posterior mean with the level known. A preconditioned gradient matching on a network
+  of 492,929 parameters, which is not in the repository, was run on 672 sealed batches of four farms. Its error was 2.19 °C against a prior of 2.03 with 1 sensor, and 1.91 against 1.77 with 30.
+
+The first guess was that 32 days hide each other, which allows √32 times one day's ratio, about 4.5. Gradient matching agrees. The posterior mean does not: it gained 30 to 40% there, because all days
+share the farm's level, and because its pool contains the true weather. The exponent of ⅓ joins the ratio that is safe for one day, 1.1, to the default.
+
+## What the ratio costs
+
+The loss above central training in `benchmarks/validated_week.py --defaults`, after 6 hours and after the week:
+
+| farms | no noise | ratio 3.5 | ratio 1.5 |
+| --- | --- | --- | --- |
+| 100 | 1.5%, 0.6% | 3.8%, 3.1% | 10%, 4.0%; another seed 8.3%, 6.6% |
+| 10 | | 23%, 10%; another seed 13%, 9% | |
+
+A default through which a fleet cannot learn makes farms opt out, which reveals more. So the default is the highest ratio at which the estimates with the level known gain about 10%, and the privacy page states the rest.
+
+These were tried in a cheaper simulation, with one gradient per job, 25 of the 100 farms per round, and the best version chosen on the test set. Central training has a loss of 0.519.
+
+| change | loss |
+| --- | --- |
+| A ReLU network with LayerNorm, at ratios of 1.25, 2.5 and 4.5 (real jobs, 10 farms per round) | 0.626, 0.603, 0.550 |
+| The example's present network at 1.5 and 3.5 | 0.571, 0.550: the architecture gains as much as a ratio three times higher |
+| Spending 1/16, 1/32 or 1/64 of the balance per batch, at 3.5, over a week with resting | 0.534, 0.532, 0.535: no difference |
+| A version's noise of 0.003, 0.0053 or 0.009, at 1.5 and 1/32, over a week | 0.558, 0.552, 0.547: within the two seeds' spread of 0.015 |
+| A first balance of 0.9 instead of 0.75, at 1.5 and 1/32 | 0.557 against 0.560 |
+| Steps without their coding's error, at the same settings | 0.552 against 0.560 |
+
+Resting saves the budget, and time refills it. Not tried: a subspace for the updates, and giving each sensor of a farm other days, which would bound a dominant day's share.
+
+## The accountant
+
+Gaussian mechanisms add up in zCDP, so the ledger is one number for all models. OpenDP converts it. It takes 150 MB, so it is an extra. Google's `dp-accounting` pins `attrs` below 24 and `typing-extensions` to 4.9.
+The formal budget is off by default because it ends training: ε = 8 at δ = 1e-6 allows a ratio of 0.73 in all, against 3.5 in the default's first week.
+A test checks the resulting δ against the Gaussian mechanism's exact formula. The sampler uses floating point, which the accounting does not model.
