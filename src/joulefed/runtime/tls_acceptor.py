@@ -1,8 +1,8 @@
 """Accepts TLS connections, and keeps a storm of handshakes from delaying the others.
 
 uvloop accepts one connection per iteration. A busy worker would need minutes for the gateways of a failed
-replica, and its peers' connections would wait behind them (journal/dense-rounds.md). Here the kernel's queue
-is emptied at once. The handshakes of gateways then wait in the process, and get a bounded part of its time.
+replica, and its peers' connections would wait behind them (journal/platform-rounds.md). Here the kernel's
+queue is emptied at once. Gateways' handshakes then wait in the process, and get a bounded part of its time.
 """
 
 import asyncio
