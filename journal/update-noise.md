@@ -3,7 +3,7 @@
 ## Problem
 
 A stored batch of release 0.4.0 let an operator recover a plot's hourly readings to 0.2 °C, at any precision. Two goals were set: no estimate gains 10% on its prior, over up to 672 rounds,
-and the example network stays within 6% of central training with 100 farms. **No setting that was measured meets both.** The default meets the second, and misses the first against a Bayesian estimate.
+and the example network stays within 6% of central training with 100 farms. **No setting that was measured meets both with a margin.** The default of 1.5 is at the limit of each: a Bayesian estimate gains 10 to 11%, and the week ends 4 to 7% above.
 Every figure here is simulated, on synthetic farms.
 
 ## The mechanism
@@ -27,7 +27,7 @@ so the decision is stored and leaks once. Exact validation losses of 672 version
 ## What the ratio reveals
 
 `benchmarks/reading_recovery.py --trials 36` seals through the gateway's code. It has a network of 8,321 parameters, untrained and trained, 1 and 30 sensors, and four precisions.
-The table has the worst case of each kind, in percent gained on the prior, as the mean of the precisions.
+The table has the worst case of each kind, in percent gained on the prior, as the mean of the precisions. The ratio is 3.5 unless a row says otherwise.
 
 | days, batches | row space | gradient matching | posterior mean | regression | level known: posterior | regression |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -46,7 +46,7 @@ The table has the worst case of each kind, in percent gained on the prior, as th
   of 492,929 parameters, which is not in the repository, was run on 672 sealed batches of four farms. Its error was 2.19 °C against a prior of 2.03 with 1 sensor, and 1.91 against 1.77 with 30.
 
 The first guess was that 32 days hide each other, which allows √32 times one day's ratio, about 4.5. Gradient matching agrees. The posterior mean does not: it gained 30 to 40% there, because all days
-share the farm's level, and because its pool contains the true weather. The exponent of ⅓ joins the ratio that is safe for one day, 1.1, to the default.
+share the farm's level, and because its pool contains the true weather. The exponent of ⅓ joins the ratio that is safe for one day, 1.1, to 3.5.
 
 ## What the ratio costs
 
@@ -57,7 +57,9 @@ The loss above central training in `benchmarks/validated_week.py --defaults`, af
 | 100 | 1.5%, 0.6% | 3.8%, 3.1% | 10%, 4.0%; another seed 8.3%, 6.6% |
 | 10 | | 23%, 10%; another seed 13%, 9% | |
 
-A default through which a fleet cannot learn makes farms opt out, which reveals more. So the default is the highest ratio at which the estimates with the level known gain about 10%, and the privacy page states the rest.
+The first default was 3.5, because a default through which a fleet cannot learn makes farms opt out, which reveals more. But it let the Bayesian estimate gain 27 to 36%.
+**The default is 1.5, because a leak cannot be undone:** a farm can raise its ratio later, but cannot recall a batch.
+`doctor` keeps its limit of 10 for the fleet's joint ratio, which 10 farms at 3.5 just exceed. That now takes 45 farms instead of 9. The limit assumes that only the joint ratio matters, and was not measured at 45 farms.
 
 These were tried in a cheaper simulation, with one gradient per job, 25 of the 100 farms per round, and the best version chosen on the test set. Central training has a loss of 0.519.
 
@@ -75,5 +77,5 @@ Resting saves the budget, and time refills it. Not tried: a subspace for the upd
 ## The accountant
 
 Gaussian mechanisms add up in zCDP, so the ledger is one number for all models. OpenDP converts it. It takes 150 MB, so it is an extra. Google's `dp-accounting` pins `attrs` below 24 and `typing-extensions` to 4.9.
-The formal budget is off by default because it ends training: ε = 8 at δ = 1e-6 allows a ratio of 0.73 in all, against 3.5 in the default's first week.
+The formal budget is off by default because it ends training: ε = 8 at δ = 1e-6 allows a ratio of 0.73 in all, against 1.5 in the default's first week.
 A test checks the resulting δ against the Gaussian mechanism's exact formula. The sampler uses floating point, which the accounting does not model.

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from joulefed.deployment.fleet_checks import find_gateway_problems, find_noise_problems, list_gateways
+from joulefed.learning.noise import DEFAULT_SIGNAL_RATIO
 from joulefed.protocol.operator import FarmStatus, Fleet, GatewayLoad
 from joulefed.protocol.outcomes import LabelPolicy
 from tests.support.in_process_cli import run_for_json, run_in_process
@@ -55,6 +56,8 @@ def test_noise_that_leaves_too_little_signal_and_gateways_without_noise_are_repo
         return "".join(problem.detail for problem in find_noise_problems(gateways))
 
     assert "hardly learn" in list_details(3.5, 3.5, None)
+    assert "hardly learn" in list_details(*[DEFAULT_SIGNAL_RATIO] * 44)
+    assert list_details(*[DEFAULT_SIGNAL_RATIO] * 45) == ""
     assert list_details(*[3.5] * 9) == list_details(3.5, None, None) == list_details() == ""
     assert "add no noise" in list_details(None, protocol_version=3)
 

@@ -23,7 +23,7 @@ from joulefed.protocol.settings import ModelLayout, compute_max_noise_std
 from joulefed.protocol.tensors import STATISTIC_KINDS, TensorKind
 
 # journal/update-noise.md has the measurements behind these constants.
-DEFAULT_SIGNAL_RATIO = 3.5  # Of all batches of BUDGET_ROUND_COUNT rounds together.
+DEFAULT_SIGNAL_RATIO = 1.5  # Of all batches of BUDGET_ROUND_COUNT rounds together.
 MIN_SIGNAL_RATIO = 0.1
 FULL_DAY_COUNT = 32
 DAY_EXPONENT = 1 / 3  # Updates of n days get (n / FULL_DAY_COUNT) ** DAY_EXPONENT of that ratio.
