@@ -21,7 +21,7 @@ from load.command_line import report_progress, run_benchmark
 from load.farm_round import StormGateway
 from load.fleet import connect_fleet
 from load.links import set_link_rate
-from load.scenario_rounds import add_scenario_options, build_scenario, choose_gateway_kind
+from load.scenario_rounds import add_scenario_options, build_scenario, choose_gateway_kind, prepare_model
 from load.testbed import READY_TIMEOUT_S, Testbed, add_testbed_options, start_testbed
 
 HEALTHY_ROUND_COUNT = 3
@@ -51,7 +51,7 @@ async def throttle_replica(testbed: Testbed, name: str, fraction: float) -> Asyn
 async def apply_fault(testbed: Testbed, fault: str, leader: str) -> AsyncIterator[str | None]:
     """Yield the name of the slowed replica."""
     cluster = testbed.cluster
-    names = {"leader": leader, "follower": min(cluster.processes.keys() - {leader})}
+    names = {"leader": leader, "follower": min(cluster.processes.keys() - {leader}, default=leader)}
     match fault.split(":"):
         case ["throttle", role, fraction]:
             async with throttle_replica(testbed, names[role], float(fraction)):
@@ -85,6 +85,7 @@ async def run_round(testbed: Testbed, fault: str, lead_s: float) -> dict:
         generators.call_actors(StormGateway.finish_period, CHECKPOINT_DELAY_S),
         asyncio.sleep(CHECKPOINT_DELAY_S + 2),
     )
+    await generators.call_actors(StormGateway.take_saved_sums)
     explanation = await explain_round(operator, round_id)
     report_progress(f"{fault} of {replica}, owners={owners}: {explanation.summary}")
     return {
@@ -100,10 +101,11 @@ async def measure_explanations(options: argparse.Namespace) -> dict:
     scenario = build_scenario(options)
     settings = scenario.build_round_settings(options.policy)
     partition_count = options.partitions or choose_partition_count(scenario.sensor_count, options.replicas)
-    async with start_testbed(options, settings, scenario.model, partition_count) as testbed:
-        await connect_fleet(testbed, scenario, choose_gateway_kind(scenario, options))
-        faults = ["none"] * HEALTHY_ROUND_COUNT + options.round_faults
-        return {"rounds": [await run_round(testbed, fault, options.lead) for fault in faults]}
+    faults = ["none"] * HEALTHY_ROUND_COUNT + options.round_faults
+    with prepare_model(scenario) as model:
+        async with start_testbed(options, settings, model, partition_count) as testbed:
+            await connect_fleet(testbed, scenario, choose_gateway_kind(scenario, options))
+            return {"rounds": [await run_round(testbed, fault, options.lead) for fault in faults]}
 
 
 if __name__ == "__main__":
