@@ -45,6 +45,7 @@ USUAL_ATTENDANCE = 0.75  # A healthy farm reaches it, although some sensors miss
 FULL_FRACTION = 0.8  # Of the capacity. Offers that were released after the close held the other slots.
 SPARE_JOB_FRACTION = 0.2  # So many are lost or unfinished in any round, which makes no limit of a gateway.
 MIN_STALLED_GATEWAY_COUNT = 3
+MIN_FINISHED_FRACTION = 0.95  # Of the quorum.
 # Of a farm's check-ins. After a frost, the others still carry a report from before it, or have no power.
 MIN_DRAINED_FRACTION = 0.1
 MIN_CHARGE_DROP = 0.4  # Of a battery's capacity, since a usual round. Jobs take less.
@@ -307,13 +308,30 @@ def _find_coordinator_fault(facts: RoundFacts, due_s: float, counts: Floats) -> 
     job_counts = np.bincount(farms, facts.sum_by_gateway(facts.sensors["phase"] != JobPhase.NONE))
     is_active = np.bincount(farms, facts.sum_by_gateway(np.ones(len(facts.sensors)))) > 0
 
+    undelivered_counts = np.bincount(farms, facts.sum_by_gateway(_find_undelivered_updates(facts, due_s)))
+
     def find_limited_farms(*limits: RoundLimit) -> Mask:
         limited_counts = np.bincount(farms, counts[:, np.isin(_LIMITS, limits)].sum(axis=1))
-        is_limited: Mask = (limited_counts > SPARE_JOB_FRACTION * job_counts)[is_active]
-        return is_limited
+        is_limited: Mask = np.maximum(limited_counts, undelivered_counts) > SPARE_JOB_FRACTION * job_counts
+        return is_limited[is_active]
 
     slow_owners = find_slow_owners(facts.summary, partitions[is_active], find_limited_farms(*_DELAY_LIMITS))
     return slow_owners or find_shared_delay(partitions[is_active], find_limited_farms(RoundLimit.BACKHAUL))
+
+
+def _find_undelivered_updates(facts: RoundFacts, due_s: float) -> Mask:
+    """If the counted updates were all finished in time, return the finished ones that did not arrive in time.
+
+    Once updates are overdue, the owner lets gateways hold theirs for longer, so few of them seem delayed.
+    """
+    rows = facts.sensors
+    is_accepted = rows["phase"] == JobPhase.ACCEPTED
+    is_finished = rows["finished_s"] <= SLOW_ROUND_RATIO * due_s
+    if np.count_nonzero(is_accepted & is_finished) < MIN_FINISHED_FRACTION * facts.summary.quorum:
+        return np.zeros(len(rows), bool)
+    has_update = is_accepted | (rows["phase"] == JobPhase.RUNNING)
+    is_late: Mask = rows["arrived_s"] > SLOW_ROUND_RATIO * due_s + MIN_BACKHAUL_DELAY_S
+    return has_update & is_finished & is_late
 
 
 def _attribute_to_coordinator(
