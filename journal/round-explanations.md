@@ -50,6 +50,36 @@ sentence said that no farm held them back. That tested nothing, and we made thos
 - The full gateway's "before" is too low by an unknown part: the sweep's usual round already had the new capacity, which a cluster's checkpoint does not. We fixed that together with the rules.
 - What remains: a backhaul too slow for any check-in is a dark farm, and a frost that no report has shown yet is "jobs were lost".
 
+## A slow coordinator
+
+The rules named the coordinator only if a partition missed the whole round, or if all backlogs arrived within 5 s. A slow or restarted replica was blamed on hundreds of farms.
+
+| evidence | covers | why it is not enough alone |
+| --- | --- | --- |
+| Each head sums the time in which a request was overdue, or nobody wrote the head. The round's summary keeps the totals. | a replica that is starved, paused or down, in a fleet of any size | Behind a slow link, requests wait in the network. |
+| Far more farms of one owner were late than of another, at odds of 10,000 to 1. Farms hash to partitions, so they share nothing else. | a slow link to some replicas | A pilot has one owner. |
+| Three quarters of at least ten farms were late. | a slow link to a pilot, or to all replicas | It cannot tell that from a network that the farms share, and says so. |
+
+The totals are in the head, and not in the segments: a successor continues them without a replay, the leader sees a partition that never wrote again, and the log's format is unchanged.
+Gaps between the segments' times were rejected on paper, because gateways with offers are silent on purpose.
+
+`slow_replica.py`, real processes on one to three cores, one run each:
+
+| fleet | fault | close, s (usual) | named |
+| --- | --- | --- | --- |
+| 150,000 sensors, 3 replicas | all killed for 45 s | 87.5 (46.6) | before: the backhaul of 698 farms. Now: the three replicas, for 58 s |
+| 120 dense farms, a pilot | 2% of the CPU time | 34.9 (16.4) | the pilot, for 25 s, and 8.9 s to publish |
+| the same | a link of 1.5 Mbit/s | 69.0 (16.4) | at first, the backhaul of 18 farms. Now: the coordinator or a shared network, for 101 of 120 farms |
+| 300 dense farms, 3 replicas | the leader's link at 5 Mbit/s | 25.2 (19.5) | all three replicas, for 5 s: the slow one also delayed the others' commits |
+
+- The first and third rows' last results are from the same checkpoints, explained again.
+- The pilot's slow link first hid itself. Once updates were overdue, the owner let all gateways hold theirs for longer, so few counted as delayed. Now, if the counted updates were all
+  finished in the usual time, any finished update that arrived late counts.
+- In 16 further rounds with one of three replicas throttled or behind a slow link, the delay stayed within 1.3 times the usual; where we checked, the slow replica had often lost its partitions at once. The comparison of owners therefore never
+  decided a real round, and has only synthetic tests. It also uses the owners at the round's end, so it can name a successor.
+- One of those 16, with a follower's link at 2 Mbit/s, took 24.9 s against 19.4 s with stalls under 2 s. Against that baseline it is blamed on lost jobs and energy.
+- `explanation_sweep.py`'s seeds 2000 to 2199 (simulated, without a fault of the coordinator): none of the 164 rounds that were held back named it, even with a minimum of five farms.
+
 ## Start-up
 
 `python -X importtime` on 2 cores gave 0.64 s for `status`: aiohttp 0.24 s, Typer and the standard library 0.17 s, NumPy 0.10 s, and structlog with Rich 0.10 s. The last two are now imported where they are used,

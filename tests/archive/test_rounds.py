@@ -289,7 +289,7 @@ def test_stall_does_not_hide_a_fault_that_it_cannot_cause():
     assert "replica-2" in summary and "energy was too low on farm 'north'" in summary
 
 
-def explain_large_fleet(late_counts):
+def explain_large_fleet(late_counts, hold_until_s=0.0):
     """Each of three replicas owns a partition of 12 farms, of which `late_counts` deliver late."""
 
     def collect_fleet_facts(counts, close_delay_s):
@@ -297,6 +297,7 @@ def explain_large_fleet(late_counts):
         for partition, count in zip(partitions, counts, strict=True):
             farms = partition.ledger.sensors.farm
             partition.ledger.jobs.ended_at_s[:] += (farms < count) * (30 + 3 * farms)
+            partition.ledger.gateways.hold_until_s[:] = hold_until_s
         summary = replace(close_round(build_partition()).summary, quorum=720, owners=("a", "b", "c"))
         summary = replace(summary, close_delay_s=close_delay_s, publish_delay_s=close_delay_s)
         return collect_facts(partitions, summary, 0.0)
@@ -317,6 +318,11 @@ def explain_large_fleet(late_counts):
 def test_late_farms_are_blamed_unless_they_share_a_replica(late_counts, expected_limit, expected_text):
     explanation = explain_large_fleet(late_counts)
     assert explanation.limit == expected_limit and expected_text in explanation.summary
+
+
+def test_extended_holds_do_not_hide_a_delay_of_all_farms():
+    assert explain_large_fleet((12, 12, 12), hold_until_s=200.0).limit == "coordinator"
+    assert explain_large_fleet((4, 6, 3), hold_until_s=200.0).limit != "coordinator"
 
 
 def test_slow_publication_is_the_coordinators():

@@ -18,7 +18,7 @@ MIN_STALL_FRACTION = 0.25  # Of a slow round's extra time. A shorter stall does 
 MIN_ABANDONING_STALL_FRACTION = 0.1  # Of an abandoned round, which had time to recover from a shorter one.
 MIN_ODDS = 10_000  # Against the hash putting so many late farms into one replica's partitions.
 MIN_SHARED_FRACTION = 0.75  # Of all farms. So many backhauls rarely slow down together.
-MIN_SHARED_FARM_COUNT = 20
+MIN_SHARED_FARM_COUNT = 10
 
 
 class CoordinatorFault(NamedTuple):
