@@ -331,7 +331,8 @@ def _find_undelivered_updates(facts: RoundFacts, due_s: float) -> Mask:
         return np.zeros(len(rows), bool)
     has_update = is_accepted | (rows["phase"] == JobPhase.RUNNING)
     is_late: Mask = rows["arrived_s"] > SLOW_ROUND_RATIO * due_s + MIN_BACKHAUL_DELAY_S
-    return has_update & is_finished & is_late
+    is_late &= has_update & is_finished
+    return is_late
 
 
 def _attribute_to_coordinator(
