@@ -33,19 +33,11 @@ from joulefed.protocol.settings import ModelSettings, RoundSettings
 from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
 from load.resources import is_worker, list_process_tree, measure_peak_rss
 from load.testbed import READY_TIMEOUT_S, build_pinning_prefix, divide_cores
+from tests.support.messages import SENSOR_PROFILE
 
 PAYLOAD_COUNT = 4
-SENSOR_PROFILE = messages.SensorProfile(
-    train_j=0.1,
-    train_s=0.1,
-    tx_power_w=0.66,
-    rx_power_w=0.115,
-    idle_power_w=0.0003,
-    message_j=0.005,
-    storage_j=20.0,
-    raw_bytes=1000,
-    slice_bytes=1024,  # The planner then gives every sensor a job at once.
-)
+# The planner gives every such sensor a job at once.
+SLICED_PROFILE = replace(SENSOR_PROFILE, train_j=0.1, train_s=0.1, slice_bytes=1024)
 
 
 def has_receipt(reply: messages.BatchReply) -> bool:
@@ -64,7 +56,7 @@ class Farm:
         profile = messages.GatewayProfile(capacity=len(self.sensor_ids), core_count=64, job_cpu_s=0.001)
         declaration = messages.Declare(connected.connection_number, 0, profile, LabelPolicy.RANDOMIZED)
         await self.client.send_request(declaration)
-        await self._check_in(0, SENSOR_PROFILE)
+        await self._check_in(0, SLICED_PROFILE)
 
     async def wait_for_jobs(self, round_id: int) -> None:
         while any(item.mode is Mode.SIT_OUT for item in (await self._check_in(round_id)).decisions):

@@ -33,6 +33,8 @@ The tree adds float64 sums of float32 values in another order than the audit. Th
 | | one array per partition | 6.1 | 6.3 | 7,700 |
 | the same in 15 or 25 s, which saturates the cores | now | 0.78, 2.54, 1.69 | 0.92 | 4,900 |
 
+In the first three 16 MB runs, the saturated ones and "one blob per batch" below, several farms sent equal batches, which shared a file. Each was still written and summed.
+
 We had expected 0.4.0 to collapse here. With one batch per sensor and idle event loops, its owners still met the 2 s; the collapse needs the 26,600 batches and the load of the full scenario.
 At 16 MB, the shares take 0.06 to 0.14 s, the sums 0.56 to 0.79 s, the step 0.1 s and the record with its swap 0.3 s. On real links, each other machine's 32 MB add 0.27 s at 1 Gbit/s, for up to three machines per level of the tree.
 
@@ -62,7 +64,7 @@ The standby costs about 30% more CPU at the peak of every round, to save a few s
 
 - At 4 bits, the sum of both columns fell from 8.7 to 9.6 ms in 0.4.0 to 6.2 to 6.9 ms, and the event loops' part from 7.9 to 8.7 ms to 3.5 to 3.8 ms. Standbys no longer decode.
 - Threads cost about 0.7 ms more in all, and halve the event loop's share. Small batches stay on the loop, where no GIL is handed over.
-- The generator reuses its connections, so the POST row understates the gain: a real gateway made a handshake for each batch. A profiler that stalled one owner showed the rest: further connections took two thirds of its loop,
+- The generator reuses its connections, so the POST row understates the gain: a real gateway made a handshake for each batch. A profiler that stalled one owner showed the rest: further connections took two thirds of its loop's samples,
   and the median receipt 3.6 s. Batches of over 128 KiB still use POST, since a probe behind them would make a slow link look like a dead replica.
 - The queue counted a batch's unpacked size as memory, and so refused a burst beyond 500 batches. All 7,500 at once now take 9.1 to 11.5 s, at 2.9 to 3.6 ms each.
 

@@ -8,6 +8,7 @@ from joulefed.coordinator.worker.queueing import (
     RequestQueue,
     compact_request,
 )
+from joulefed.protocol.compression import compress_bytes
 from joulefed.protocol.messages import Batch, Member
 from joulefed.protocol.outcomes import RetryCause
 from tests.support.memory_log import GATEWAY
@@ -60,3 +61,11 @@ def test_preferred_batches_pass_a_backlog_of_reports():
     queue.add_request(GATEWAY, BATCH, print)
     assert BATCH not in [queued.request for queued in queue.take_requests()]
     assert queue.take_requests(prefers_batches=True)[0].request is BATCH
+
+
+def test_burst_of_compressed_batches_is_queued_whole_and_committed_in_parts():
+    queue, replies = RequestQueue(), []
+    batch = Batch(1, 0, [Member("a", 1.0)], b"", b"", compress_bytes(bytes(2**18)), precision_bits=4)
+    for _ in range(1250):
+        queue.add_request(GATEWAY, batch, replies.append)
+    assert (replies, len(queue.take_requests())) == ([], 64)
