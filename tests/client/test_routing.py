@@ -99,6 +99,16 @@ def test_closed_stream_moves_requests_to_the_open_one_without_a_handshake():
     assert scenario.advance_time(BACKUP_CHECK_INTERVAL_S / 3) == []
 
 
+@pytest.mark.parametrize("is_read", [False, True])
+def test_slow_takeover_makes_only_a_writer_connect_to_the_third_replica(is_read):
+    scenario = Scenario().connect()
+    scenario.reachable = ""  # The successor answers a probe only when there is an owner again.
+    scenario.router.record_close("a", scenario.now_s)
+    scenario.send_request(**({"watched_version": 2} if is_read else {}))
+    assert ((Probe, "c") in scenario.advance_time(8.0)) != is_read
+    assert ((Probe, "c") in scenario.advance_time(5.0)) == is_read
+
+
 def test_requests_after_a_probe_do_not_postpone_the_failover():
     scenario = Scenario().connect()
     scenario.reachable = "bc"

@@ -19,6 +19,7 @@ from joulefed.protocol.streams import OwnerNotice
 IDLE_TIMEOUT_S = 14.0  # From a probe to the closing of a stream on which nothing has arrived since.
 HEALTHY_CHECK_INTERVAL_S = 900.0  # TCP keepalives test an open stream in between.
 NEXT_BACKUP_DELAY_S = 2.0  # Longer than most takeovers: thousands of handshakes would slow the survivors.
+READ_BACKUP_DELAY_S = 10.0  # Before a handshake, while no request needs the owner. Most gateways only read.
 BACKUP_CHECK_INTERVAL_S = 60.0  # With jitter, it also spreads the handshakes that follow a failure.
 HANDSHAKE_BYTES = 1000  # At least this much is sent in each direction.
 
@@ -46,6 +47,11 @@ class Exchange:
     watched_revision: float = math.inf  # A higher status revision ends that hold.
     watched_version: float = math.inf  # So does a higher model version.
     is_abandoned: bool = False  # Nobody waits for the reply, but the bytes may still occupy the link.
+
+    @property
+    def is_read(self) -> bool:
+        """Whether any replica can answer it."""
+        return min(self.watched_revision, self.watched_version) < math.inf
 
 
 @dataclass(slots=True)
@@ -212,7 +218,10 @@ class Router:
                 is_first, probe_at_s = False, max(probe_at_s, answer_due_s)
         if candidates:
             replica = min(candidates, key=self._get_preference)
-            if not is_first or (primary.notice is not None and replica not in self._streams):
+            needs_handshake = primary.notice is not None and replica not in self._streams
+            if needs_handshake and all(exchange.is_read for exchange in self._exchanges):
+                probe_at_s += READ_BACKUP_DELAY_S
+            elif needs_handshake or not is_first:
                 probe_at_s += NEXT_BACKUP_DELAY_S
             yield probe_at_s, Probe(replica)
 
