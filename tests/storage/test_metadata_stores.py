@@ -43,15 +43,15 @@ def run_etcd_member(config: ReplicaConfig) -> Iterator[subprocess.Popen]:
 
 
 @pytest.fixture(scope="module")
-def etcd_members(tmp_path_factory) -> Iterator[dict[ReplicaConfig, subprocess.Popen]]:
+def etcd_members(tmp_path_factory) -> Iterator[list[tuple[ReplicaConfig, subprocess.Popen]]]:
     with (
         LocalCluster(tmp_path_factory.mktemp("etcd"), RoundSettings(quorum=1)) as cluster,
         ExitStack() as stack,
     ):
-        yield {
-            config: stack.enter_context(run_etcd_member(config))
+        yield [
+            (config, stack.enter_context(run_etcd_member(config)))
             for config in cluster.replica_configs.values()
-        }
+        ]
 
 
 async def read_with_retries(store: MetadataStore) -> Snapshot:
@@ -69,7 +69,7 @@ async def stores(request, tmp_path: Path, monkeypatch) -> AsyncIterator[list[Met
         clients = [SqliteStore(tmp_path / "metadata.sqlite") for _ in range(3)]
     else:
         monkeypatch.setattr(etcd_store, "REQUEST_TIMEOUT_S", 30.0)  # The contract does not depend on load.
-        clients = [open_metadata_store(config) for config in request.getfixturevalue("etcd_members")]
+        clients = [open_metadata_store(config) for config, _ in request.getfixturevalue("etcd_members")]
     for client in clients:
         await read_with_retries(client)
     yield clients
@@ -167,7 +167,7 @@ async def test_epoch_increment_fails_a_swap_that_was_prepared_before_it(stores):
 
 
 async def test_paused_etcd_member_times_out_and_another_member_takes_over(etcd_members):
-    config, process = next(iter(etcd_members.items()))
+    config, process = etcd_members[0]
     store = open_metadata_store(config)
     before = await read_with_retries(store)
     process.send_signal(signal.SIGSTOP)

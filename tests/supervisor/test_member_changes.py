@@ -22,6 +22,7 @@ from joulefed.protocol.identity import Role
 from joulefed.protocol.operator import NewReplica
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.storage.metadata import MEMBERS_KEY
+from joulefed.storage.pilot_marker import ClockGapDetector
 from joulefed.supervisor.certificate_files import load_certificates
 from joulefed.supervisor.members.changes import MemberChanges
 from joulefed.supervisor.replica import _serve_api
@@ -82,7 +83,8 @@ async def test_pending_change_of_an_invalid_certificate_has_no_effect(
     body = msgspec.json.encode(
         NewReplica("replica-2", HOST, int(stopped_pilot._reserve_address().split(":")[1]))
     )
-    async with _serve_api(driver), create_session(create_client_context(files)) as session:
+    detector = ClockGapDetector(config, lambda: config.seed_membership)
+    async with _serve_api(driver, detector), create_session(create_client_context(files)) as session:
         with contextlib.suppress(UnavailableError):
             url = f"https://{HOST}:{config.address.port}{ADD_REPLICA.path}"
             status, _ = await send_http_request(session, url, 60.0, body)
