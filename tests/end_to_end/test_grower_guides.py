@@ -27,7 +27,8 @@ def wait_for_forecast(shell, predicate):
             if forecast["model_version"] is not None and predicate(forecast):
                 return forecast
         time.sleep(0.2)
-    pytest.fail(f"the last forecast was {forecast}; the logs are in {shell.working_directory}")
+    logs = "".join(f"\n{path}:\n{path.read_text()[-3000:]}" for path in shell.working_directory.glob("*.log"))
+    pytest.fail(f"the last forecast was {forecast}{logs}")
 
 
 def get_risks(forecast):
