@@ -31,6 +31,7 @@ MIN_DAY_COUNT = 3  # With fewer, a job's signal is not worth its energy and its 
 BUDGET_ROUND_COUNT = 672
 REFILL_INTERVAL_S = 900.0  # A pause refills the budget like one round per interval.
 MAX_BALANCE = 0.75  # Of the budget. The rounds refill the rest.
+REFILL_FRACTION = (1 - MAX_BALANCE) / BUDGET_ROUND_COUNT  # Of the budget, per round.
 SPENT_FRACTION = 1 / 16  # Of the balance, per batch.
 STATISTIC_FRACTION = 0.1  # Of a batch's squared signal ratio, if the model has running statistics.
 MAX_STATISTIC_NOISE_STD = 0.1  # In the statistic's unit. The coordinator allows a change of ten times that.
@@ -54,19 +55,19 @@ class NoiseBudget(msgspec.Struct, frozen=True):
 
     balance: float = MAX_BALANCE
     round_id: int = 0  # Of the last batch.
-    unix_time_s: float = 0.0
+    unix_time_s: float = 0.0  # It never decreases, or the correction of a slow clock would count as a pause.
 
     def spend_on_batch(
         self, round_id: int, unix_time_s: float, members: Collection[WeightedDays], total_ratio: float
     ) -> tuple[float, "NoiseBudget"]:
         """Return the signal ratio of the next batch, and the budget that it leaves of `total_ratio` ** 2."""
         refill_count = max((unix_time_s - self.unix_time_s) / REFILL_INTERVAL_S, round_id > self.round_id)
-        balance = min(self.balance + refill_count * (1 - MAX_BALANCE) / BUDGET_ROUND_COUNT, MAX_BALANCE)
+        balance = min(self.balance + refill_count * REFILL_FRACTION, MAX_BALANCE)
         spent = SPENT_FRACTION * balance
         total_weight = sum(member.weight for member in members)
         day_count = total_weight / sum(member.weight / member.day_count for member in members)
         signal_ratio = total_ratio * min(day_count / FULL_DAY_COUNT, 1.0) ** DAY_EXPONENT * math.sqrt(spent)
-        return signal_ratio, NoiseBudget(balance - spent, round_id, unix_time_s)
+        return signal_ratio, NoiseBudget(balance - spent, round_id, max(unix_time_s, self.unix_time_s))
 
 
 def count_days(times_s: Times, example_count: float = math.inf) -> int:

@@ -1,3 +1,4 @@
+import errno
 import math
 import sys
 from types import SimpleNamespace
@@ -107,6 +108,27 @@ def test_batches_of_672_rounds_stay_within_the_signal_ratio_across_restarts(
         sealer = create_sealer(tmp_path, lambda unix_time_s=1e9 + 900 * round_id: unix_time_s)
         ratios.append(measure_ratio(sealer, round_id=round_id))
     assert 0.8 * DEFAULT_SIGNAL_RATIO < np.linalg.norm(ratios) <= DEFAULT_SIGNAL_RATIO
+
+
+def test_clock_that_is_behind_after_each_restart_does_not_refill_the_budget(tmp_path, measure_ratio):
+    ratios = []
+    for round_id in range(1, 673):
+        error_s = 30 * DAY_S if round_id % 96 == 0 else 0
+        sealer = create_sealer(tmp_path, lambda unix_time_s=1e9 + 900 * round_id - error_s: unix_time_s)
+        ratios.append(measure_ratio(sealer, round_id=round_id))
+    assert np.linalg.norm(ratios) <= DEFAULT_SIGNAL_RATIO
+
+
+def test_restarts_with_an_unwritable_ledger_do_not_repeat_the_budget(tmp_path, measure_ratio, monkeypatch):
+    def raise_disk_full(path, data):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(privacy_ledger, "replace_file", raise_disk_full)
+    ratios = []
+    for first_round_id in range(1, 673, 96):
+        sealer = create_sealer(tmp_path)
+        ratios += [measure_ratio(sealer, round_id=first_round_id + index) for index in range(96)]
+    assert 0 < np.linalg.norm(ratios) <= DEFAULT_SIGNAL_RATIO
 
 
 def test_fewer_days_get_less_signal(tmp_path, measure_ratio):

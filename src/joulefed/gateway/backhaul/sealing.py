@@ -16,7 +16,14 @@ from joulefed.gateway.store.update_pool import PartialSum
 from joulefed.learning.aggregation import Update, pack_batch, sum_updates
 from joulefed.learning.block_sums import BlockSums, round_batch
 from joulefed.learning.blocks import ModelSlice
-from joulefed.learning.noise import MIN_DAY_COUNT, WeightedDays, add_noise, compute_noise_std, count_days
+from joulefed.learning.noise import (
+    MIN_DAY_COUNT,
+    REFILL_FRACTION,
+    WeightedDays,
+    add_noise,
+    compute_noise_std,
+    count_days,
+)
 from joulefed.learning.series import Times
 from joulefed.learning.tensors import TensorTable
 from joulefed.protocol.fields import MAX_QUANTITY
@@ -130,18 +137,23 @@ class BatchSealer:
             names |= ledger.trained_tensors.get(terms.model.name, frozenset())
             ledger = replace(ledger, trained_tensors=ledger.trained_tensors | {terms.model.name: names})
             is_trained = table.get_named_mask(block_sums.blocks, names)
-        self._save_ledger(ledger)
+        if not self._save_ledger(ledger):
+            # A restart would repeat the stored balance, so spend only what a round refills.
+            signal_ratio = min(signal_ratio, self._total_ratio * math.sqrt(REFILL_FRACTION))
         total_weight = sum(member.weight for member in members)
         signal_ratio = min(signal_ratio, terms.clip_norm / noise_std)
         noised = add_noise(block_sums, total_weight, table, noise_std, signal_ratio, os.urandom, is_trained)
         return noised, noise_std
 
-    def _save_ledger(self, ledger: PrivacyLedger) -> None:
-        """Without a formal budget, a full disk must not cost a round: a restart then repeats a balance."""
+    def _save_ledger(self, ledger: PrivacyLedger) -> bool:
+        """Return whether `ledger` is stored. Without a formal budget, a full disk must not cost a round."""
+        is_stored = True
         try:
             save_ledger(self._data_directory, ledger)
         except OSError as error:
             if self.is_formal:
                 raise BatchWithheldError(f"the privacy ledger cannot be written: {error}") from error
             logger.warning("privacy_ledger_not_stored", error=str(error))
+            is_stored = False
         self._ledger = ledger
+        return is_stored
