@@ -86,7 +86,14 @@ class Gateway:
         )
         uses_likelihood = config.model.is_validated and accepts_randomized_labels(self.trainer)
         self._scorer = Scorer(
-            self.trainer, self._labels, self.readings, rounds, models, declarer, uses_likelihood
+            self.trainer,
+            self._labels,
+            self.readings,
+            rounds,
+            models,
+            declarer,
+            uses_likelihood,
+            sealer.adds_noise,
         )
         self._versions = KeptVersions(config.data_directory, config.model, backhaul, rounds, clock, models)
         self._validator = Validator(

@@ -5,9 +5,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from joulefed.gateway import daemon
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.learning.held_out import compute_validation_losses, find_held_out_rows
 from joulefed.learning.labels import randomize_labels
+from joulefed.learning.noise import DEFAULT_SIGNAL_RATIO
 from joulefed.learning.series import Observations, decode_observations
 from joulefed.protocol.messages import Connect, Declare, LossSums, ModelTerms, Scores, WatchRound
 from joulefed.protocol.sensor_messages import SliceReply, SliceRequest
@@ -87,6 +89,42 @@ async def test_noise_of_a_loss_is_drawn_once(farm):
     losses = await score_version(farm, 2)
     assert [losses[1], losses[2]] != pytest.approx([exact[1], exact[2]], rel=1e-4)
     assert (await score_version(farm, 3)).items() >= losses.items()
+
+
+@pytest.mark.parametrize(("signal_ratio", "has_scores"), [(math.inf, True), (DEFAULT_SIGNAL_RATIO, False)])
+async def test_loss_on_a_new_observation_leaves_only_without_noise(
+    farm, monkeypatch, signal_ratio, has_scores
+):
+    monkeypatch.setattr(daemon, "RELOAD_INTERVAL_S", 0.01)
+    gateway = await start_gateway(farm, update_signal_ratio=signal_ratio)
+    await wait_until(lambda: gateway.model)
+    await score_version(farm, 1)
+    snapshot = gateway.farm
+    with FarmStore(farm.directory / "gateway") as store:
+        store.add_observations(("plot", START_S + 86400 * day + 3600, 1.0) for day in range(50, 60))
+    await wait_until(lambda: gateway.farm is not snapshot)
+    for version in (2, 3, 4):
+        await score_version(farm, version)
+
+    def has_declared_scores():
+        return any(item.scores for item in farm.coordinator.list_requests(Declare))
+
+    await wait_until(lambda: has_declared_scores() or not has_scores)
+    assert has_declared_scores() == has_scores
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-validation-losses-reveal-climate.md"
+)
+async def test_losses_of_many_versions_stay_within_the_signal_ratio(farm):
+    await start_gateway(farm)
+    labels = randomize_labels(HISTORY, "plot", LABEL_KEY, 2.0, (0, 1)).values[IS_HELD_OUT]
+    errors = []
+    for version in range(760, 776):
+        exact = compute_validation_losses({version: np.full(len(labels), version / 1024)}, labels, (0, 1))
+        errors.append((await score_version(farm, version))[version] - exact[version])
+    sensitivity = 2.0 / len(labels)  # One day's readings can change its label's loss by label_epsilon.
+    assert math.sqrt(len(errors)) * sensitivity / np.std(errors) <= DEFAULT_SIGNAL_RATIO
 
 
 async def test_selection_outlasts_a_restart_without_a_backhaul(farm):

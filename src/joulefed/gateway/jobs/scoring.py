@@ -1,6 +1,7 @@
 """Scoring of each new observation with the version that the gateway held before any job trained on it.
 
-The scores leave the farm, so they use only the labels that jobs get, and the newest shared model.
+The scores leave the farm, so they use only the labels that jobs get, and the newest shared model. They are
+exact and show each day's predicted risk, so a farm that adds noise computes none (journal/update-noise.md).
 """
 
 import asyncio
@@ -53,6 +54,7 @@ class Scorer:
     declarer: Declarer
     # A custom trainer's own loss on randomized labels may be unbounded, so it gets the validation's instead.
     uses_likelihood: bool
+    adds_noise: bool
     scores: Scores | None = None
     _pending: list[_PendingLabel] = field(default_factory=list)
     _has_new_labels: bool = False
@@ -85,6 +87,8 @@ class Scorer:
                     trained_until_s = self.readings.wall_clock.get_unix_time() if earlier_model.version else 0
                     labels = await asyncio.to_thread(store.record_new_labels, histories, int(trained_until_s))
                     self._queue_labels(labels, earlier_model)
+                if self.adds_noise:
+                    continue
                 scores = await run_in_trainer_thread(DEFAULT_TIMEOUT_S, self._score_pending, store)
             except Exception as error:  # A full disk or a fault in the user's trainer must not stop the jobs.
                 logger.warning("observations_not_scored", error=str(error))
@@ -94,7 +98,8 @@ class Scorer:
                 self.declarer.set_scores(scores)
 
     def _queue_labels(self, labels: list[Label], model: CachedModel) -> None:
-        if model.version > 0:  # The loss of the untrained version would hide that of the later ones.
+        # The loss of the untrained version would hide that of the later ones.
+        if model.version > 0 and not self.adds_noise:
             pending = [*self._pending, *(_PendingLabel(label, model) for label in labels)]
             self._pending = heapq.nlargest(MAX_SCORED_COUNT, pending, key=lambda item: item.label)
 
