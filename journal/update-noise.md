@@ -22,7 +22,7 @@ Resealing needs no rule: it is one more batch. A batch's noise is proportional t
 The noise is Box-Muller on `os.urandom`, so there is no seed. The rounding's seed and the digest are computed from the noised values.
 
 Other fields: the trainer's example count could hold readings, so the weight is the job's observation count. Leaving unchanged tensors without noise would leak a bit per tensor and round,
-so the decision is stored and leaks once. Exact validation losses of 672 versions are 672 equations in the held-out readings, so they get noise too. No estimate was run against those losses.
+so the decision is stored and leaks once. Exact validation losses of 672 versions are 672 equations in the held-out readings, so they get noise too.
 
 ## What the ratio reveals
 
@@ -34,9 +34,10 @@ The table has the worst case of each kind, in percent gained on the prior, as th
 | 1, no noise | 100 | 75 | 75 | 85 | 41 | 72 |
 | 1, 672 rounds | −2 | 3 | 8 | 7 | 7 | 6 |
 | 4, 672 rounds | 0 | −2 | 9 | 9 | 9 | 10 |
+| 4, 672 rounds at a ratio of 1.5 | 0 | −1 | 2 | 2 | 2 | 2 |
 | 32, no noise | 35 | 3 | 78 | 51 | 7 | 26 |
 | 32, 672 rounds | 0 | −3 | 27 | 17 | 10 | 9 |
-| 32, 672 rounds at a ratio of 1.5 | 0 | −1 | 10 | 10 | 4 | 5 |
+| 32, 672 rounds at 1.5 | 0 | −1 | 10 | 10 | 4 | 5 |
 | 32 with one dominant, 672 rounds | 0 | 3 | 36 | 26 | 28 | 22 |
 | the same at 1.5 | 0 | 2 | 11 | 10 | 9 | 8 |
 
@@ -47,6 +48,32 @@ The table has the worst case of each kind, in percent gained on the prior, as th
 
 The first guess was that 32 days hide each other, which allows √32 times one day's ratio, about 4.5. Gradient matching agrees. The posterior mean does not: it gained 30 to 40% there, because all days
 share the farm's level, and because its pool contains the true weather. The exponent of ⅓ joins the ratio that is safe for one day, 1.1, to 3.5.
+
+## What else leaves the farm
+
+An independent check looked at the other messages. `benchmarks/loss_recovery.py` fits a linear regression on 400 other farms, and tests it on 100 (300 and 60 with 30 plots). It knows the labels and the versions, which are
+those of the small network with the default noise. It uses the product's loss and sampler, but no running gateway. The table has the percent gained on temperature and on humidity, with standard errors of up to 4.
+
+| what leaves | 1 plot | 10 plots | 30 plots |
+| --- | --- | --- | --- |
+| The exact loss on 7 days of new observations | 2, 34 | 1, 22 | −4, 20 |
+| The same with noise of 1 per label | 0, 5 | 0, 6 | 1, 10 |
+| The validation loss of 1 version, on 18 held-out days | 1, 6 | 6, 9 | 2, 14 |
+| Of 96 versions | 3, 10 | 12, 18 | 13, 21 |
+| Of 672 versions | 9, 13 | 23, 22 | 26, 23 |
+| Of 672, with 10 times the noise | 2, 8 | 9, 16 | |
+| Of 672, with 100 times the noise | 0, 1 | 6, 13 | |
+
+- **The loss on new observations** left exactly, and the difference of two declarations gave one day's loss. A gateway that adds noise now computes none. Noise per label was rejected: it hides less with more plots,
+  and a trainer's own loss has no known scale. The price is that such farms have no part in the fleet's loss, and are never outliers by their loss. They still send validation losses.
+- **Validation losses** miss the goal, and [that stays open](bug-validation-losses-reveal-climate.md). A model that rests publishes fewer than 672 versions in a week, but 96 already gain 18%.
+- **Restarts repeated the budget** in two ways. A clock that was behind for one batch was stored, so its correction counted as a pause. And a ledger that could not be written left the old balance.
+  With either, seven periods of 96 rounds had a ratio of 3.50 instead of at most 1.5. The stored time now never decreases, and a batch whose cost is not stored spends at most one round's refill.
+  A clock that jumps ahead still refills the balance, and so does a new disk.
+- **Running statistics** hold. For the mean of a layer that normalizes the raw inputs, sealed 672 times, the posterior mean gains 4.7 ± 1.4 with 3 days and 1.9 ± 2.4 with 32 (`benchmarks/statistic_recovery.py`). Variances were not measured.
+- By reading only: a batch's `noise_std` depends on the member count and the settings, and the step between versions is computed from the sealed batches, so it reveals no more than they do.
+
+Not measured: the trainer's metrics, all messages in one estimate, and versions that an operator crafts to make the losses reveal more.
 
 ## What the ratio costs
 
