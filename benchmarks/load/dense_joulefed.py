@@ -37,7 +37,8 @@ async def measure_joulefed_rounds(
         fleet=replace(scenario.fleet, farm_count=options.gateways, sensor_count=options.gateways),
         sensor=replace(scenario.sensor, slice_bytes=4 * model.parameter_count),
     )
-    settings, partition_count = scenario.build_round_settings(), choose_partition_count(options.gateways)
+    settings = scenario.build_round_settings()
+    partition_count = choose_partition_count(options.gateways, options.replicas, model.parameter_count)
     async with start_testbed(options, settings, model, partition_count) as testbed:
         await connect_fleet(testbed, scenario, DenseGateway)
         for index in range(round_count):

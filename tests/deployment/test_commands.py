@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
 from joulefed.cli.commands import certificate_renew
@@ -42,6 +43,20 @@ def skip_renewal_timeout(monkeypatch):
 
 def run_on_deployment(deployment, *arguments):
     return run_for_json(*arguments, "--cluster", deployment.directory)
+
+
+@pytest.mark.parametrize(
+    ("sensor_count", "replica_hosts", "is_custom", "expected"),
+    [(300, "abc", True, 3), (300, "abc", False, 1), (5, "abc", True, 1), (300, "a", True, 1)],
+)
+def test_init_spreads_a_large_custom_model_over_the_replicas(
+    tmp_path, sensor_count, replica_hosts, is_custom, expected
+):
+    np.savez(tmp_path / "initial.npz", np.zeros(2**19, np.float32))
+    options = [f"--sensors={sensor_count}", *(f"--replica={host}" for host in replica_hosts)]
+    if is_custom:
+        options += ["--trainer=custom:Trainer", f"--initial-weights={tmp_path / 'initial.npz'}"]
+    assert run_for_json("cluster", "init", tmp_path / "cluster", *options)["partition_count"] == expected
 
 
 def test_init_sizes_the_cluster_and_keeps_keys_private(deployment):

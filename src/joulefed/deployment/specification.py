@@ -16,6 +16,7 @@ from joulefed.protocol.membership import (
 from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
 
 DEFAULT_PORT = 7400
+MIN_SHARED_VALUE_COUNT = 10**8  # In all sensors' updates: about 0.3 s of one owner's CPU.
 SENSORS_PER_PARTITION = 170_000  # A million get 6: one per worker process of three 2-core replicas.
 MAX_ADDRESS_LENGTH = 324  # Of NAME=HOST:PORT.
 LOCATION_PATTERN = re.compile(r"(\[[0-9A-Fa-f:.]{2,45}\]|[A-Za-z0-9_.-]{1,253})(:[0-9]{1,5})?")
@@ -33,9 +34,14 @@ class ClusterSpecification(Settings, frozen=True, kw_only=True):
         check_addresses(self.replicas, self.partition_count)
 
 
-def choose_partition_count(sensor_count: int, replica_count: int = 3) -> int:
-    """With over three replicas, the partitions divide evenly among the survivors of one failure."""
+def choose_partition_count(sensor_count: int, replica_count: int = 3, dense_parameter_count: int = 0) -> int:
+    """With over three replicas, the partitions divide evenly among the survivors of one failure.
+
+    One process decodes a partition's batches, so a dense model gets several (journal/dense-coding.md).
+    """
     count = math.ceil(sensor_count / SENSORS_PER_PARTITION)
+    if sensor_count * dense_parameter_count >= MIN_SHARED_VALUE_COUNT:
+        count = max(count, min(replica_count, 3))
     if replica_count > 3 and count > 1:
         count += -count % (replica_count - 1)
     return min(count, MAX_PARTITION_COUNT)

@@ -18,6 +18,7 @@ from joulefed.deployment.specification import (
 )
 from joulefed.errors import InputError
 from joulefed.modelfile import count_named_parameters, create_initial_weights, read_tensor_kinds
+from joulefed.protocol.settings import ModelSettings
 from joulefed.protocol.tensors import TensorKind
 
 
@@ -35,7 +36,9 @@ def run_command(
     period_s: Annotated[float | None, typer.Option(help="Time between rounds. Default: 900.")] = None,
     deadline_s: Annotated[float | None, typer.Option(help="Default: two thirds of the period.")] = None,
     reserve_j: Annotated[float | None, typer.Option(help="Energy that no job may use. Default: 2.")] = None,
-    partitions: Annotated[int | None, typer.Option(min=1, help="Default: one per 170,000 sensors.")] = None,
+    partitions: Annotated[
+        int | None, typer.Option(min=1, help="Default: one per 170,000 sensors, and 3 for a large model.")
+    ] = None,
     trainer: Annotated[str | None, typer.Option(help="MODULE:FACTORY. Default: the disease model.")] = None,
     parameter_count: Annotated[
         int | None, typer.Option(help="Default: 524288, or what named tensors need.")
@@ -58,8 +61,12 @@ def run_command(
         deadline_s = period_s * 2 / 3
     if initial_weights is not None and parameter_count is None:
         parameter_count = count_named_parameters(initial_weights, block_size)
+    # A custom trainer may give every sensor the whole model.
+    is_custom = trainer not in (None, ModelSettings().trainer)
+    dense_parameter_count = (parameter_count or ModelSettings().parameter_count) if is_custom else 0
     fields = {
-        "partition_count": partitions or choose_partition_count(sensor_count, len(replicas)),
+        "partition_count": partitions
+        or choose_partition_count(sensor_count, len(replicas), dense_parameter_count),
         "replicas": [parse_replica_address(text, f"replica-{i}") for i, text in enumerate(replicas, start=1)],
         "round": select_given_options(
             quorum=max(sensor_count // 4, 1) if quorum is None else quorum,
