@@ -53,6 +53,8 @@ The price shows in the first table's last row: with a wrong setting and a queue 
 A gateway more than 16 steps behind took a copy of 2 MB, although 50 dithered steps are no larger. It now takes up to 64 steps. A chunk cannot be divided, so 50 steps of one chunk would be one reply of 500 kB,
 which a break loses and behind which a receipt waits. `reached_id` lets a reply stop after the oldest steps. Copies and catching up also wait for the newest step in the pacer. Tests in virtual time cover both; neither was timed on real processes.
 
+The client and round logic of 0.4.0, on 200 dense gateways at 4 bits, ran two verified rounds against these replicas.
+
 ## Miss
 
 At full size on separate machines, 99% now hold the step after 7.1 to 7.3 s, and after 9.7 s with two replicas. The links carry 62 to 77% of their rate, where the pacer allows 90%.

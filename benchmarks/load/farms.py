@@ -92,7 +92,7 @@ class GeneratedFarm:
             self.slices = world.draw_blocks(rows)
         self.round_index = -1
         self.origin_s = 0.0  # The time, on the clock of the jobs, of the scenario's time 0.
-        self.goodput_bps = np.zeros(0)  # (sensor_count, slot_count), in this period and before events.
+        self.goodput_bps = sensors.goodput_bps[rows]  # (sensor_count, slot_count), before events.
         self.wakes: list[tuple[float, int]] = []  # (time since the opening, sensor), in order.
         self._rows = rows
         self._energy_j = sensors.initial_charge[rows] * sensors.storage_j[rows]
