@@ -33,13 +33,15 @@ The table has the worst case of each kind, in percent gained on the prior, as th
 | --- | --- | --- | --- | --- | --- | --- |
 | 1, no noise | 100 | 75 | 75 | 85 | 41 | 72 |
 | 1, 672 rounds | −2 | 3 | 8 | 7 | 7 | 6 |
+| 1, 672 rounds at a ratio of 1.5 | −2 | 2 | 2 | 2 | 1 | 1 |
 | 4, 672 rounds | 0 | −2 | 9 | 9 | 9 | 10 |
-| 4, 672 rounds at a ratio of 1.5 | 0 | −1 | 2 | 2 | 2 | 2 |
+| 4, 672 rounds at 1.5 | 0 | −1 | 2 | 2 | 2 | 2 |
 | 32, no noise | 35 | 3 | 78 | 51 | 7 | 26 |
 | 32, 672 rounds | 0 | −3 | 27 | 17 | 10 | 9 |
 | 32, 672 rounds at 1.5 | 0 | −1 | 10 | 10 | 4 | 5 |
 | 32 with one dominant, 672 rounds | 0 | 3 | 36 | 26 | 28 | 22 |
 | the same at 1.5 | 0 | 2 | 11 | 10 | 9 | 8 |
+| the same on 36 other farms, with standard errors up to 3 | 0 | 0 | 9 | 9 | 6 | 5 |
 
 - After 1 round no cell exceeds 8. After 96 the gains are most of the final ones. Sealing one round 672 times gains at most 7 for 1 day and 24 for 32.
 - Single precisions have standard errors of up to 9, and scatter accordingly. For 1 day, gradient matching reached 10.3 ± 5.1 in one cell, and the posterior mean 15.6 ± 4.3.
