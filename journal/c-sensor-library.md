@@ -62,5 +62,5 @@ A rolling checksum would avoid that, but needs the evicted row. The cache spares
 - The Cortex-M4 had three timeouts in twelve uploads, and its 32-bit clock was suspected. A trap in the clock saw nothing in 2,402 messages. In a trace of later runs, every timeout was five losses in a row or a gateway's restart.
 - With the default profile no sensor trained locally, because an incremental offload is cheaper. The benchmark forces each mode through its costs.
 - The check first reported `report_order` for the Python sensor with two gateways. aiocoap keeps retransmitting a check-in that the sensor has abandoned, and it arrived once the gateway spoke again. That is legal, so the check now ignores it.
-  Answering it with a Reset made things worse: aiocoap 0.4.18 raises a TypeError on a Reset for a cancelled request, and then sends nothing more to that address. The check sends an empty ACK.
+  Answering it with a Reset made things worse: aiocoap 0.4.18 raises a TypeError on a Reset for a cancelled request, and then [sends nothing more to that address](bug-reset-of-cancelled-request-blocks-gateway.md). The check sends an empty ACK.
 - zcbor makes `int` 32 bits wide, so a hyperparameter above 2³¹ would have made the whole slice undecodable. The CDDL now states the range.

@@ -1,7 +1,9 @@
 import asyncio
+import socket
 from contextlib import suppress
 
 import pytest
+from aiocoap import ACK, CHANGED, EMPTY, POST, RST, Message
 from aiocoap.transports.tcp import TcpConnection
 
 from joulefed.protocol.sensor_messages import JobStatus, StatusRequest
@@ -107,3 +109,39 @@ async def test_connection_that_is_lost_before_it_is_pooled_is_replaced(proxy, mo
     with pytest.raises(transport.UnansweredError, match="unreachable"):
         await request_status(proxy)
     await request_status(proxy)
+
+
+@pytest.mark.parametrize("is_cancelled", [True, False])
+async def test_request_is_sent_after_a_reset_of_the_previous_one(is_cancelled):
+    loop = asyncio.get_running_loop()
+
+    async def receive_request(payload):
+        while True:  # Skips retransmissions of an earlier request.
+            request = Message.decode(*await loop.sock_recvfrom(gateway, 2048))
+            if request.payload == payload:
+                return request
+
+    def start_exchange(payload):
+        uri = f"coap://127.0.0.1:{gateway.getsockname()[1]}"
+        return asyncio.create_task(
+            sensor_transport.exchange_message(uri, Message(code=POST, payload=payload))
+        )
+
+    with socket.socket(type=socket.SOCK_DGRAM) as gateway:
+        gateway.bind(("127.0.0.1", 0))
+        gateway.setblocking(False)
+        async with asyncio.timeout(TIMEOUT_S), transport.SensorTransport() as sensor_transport:
+            exchange = start_exchange(b"first")
+            request = await receive_request(b"first")
+            if is_cancelled:
+                exchange.cancel()
+                await asyncio.wait([exchange])
+            gateway.sendto(Message(code=EMPTY, _mtype=RST, _mid=request.mid).encode(), request.remote)
+            with pytest.raises(asyncio.CancelledError if is_cancelled else transport.UnansweredError):
+                await exchange
+
+            exchange = start_exchange(b"second")
+            request = await receive_request(b"second")
+            response = Message(code=CHANGED, _mtype=ACK, _mid=request.mid, _token=request.token)
+            gateway.sendto(response.encode(), request.remote)
+            assert (await exchange).code == CHANGED

@@ -91,6 +91,9 @@ class SensorTransport:
             # before then raises InvalidStateError, which closes a connection that other sensors share.
             if exchange.response.cancel():
                 exchange._response_cancellation_handler(exchange.response)
+            # Over UDP, aiocoap retransmits an ended request until it is acknowledged. On a Reset for it,
+            # `add_exception` raises a TypeError, after which every request to that address fails.
+            exchange._pipe.add_exception = lambda _: None
 
     async def _connect_request(self, uri: str, request: Message) -> _Stream | None:
         """Set `request.remote`, and return its stream if it is a TCP connection."""
