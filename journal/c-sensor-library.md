@@ -32,8 +32,8 @@ four gateways, 10% loss each way, and a gateway killed in rounds 1 and 3. The qu
 | 12,000 | near ebaa6860 | 5 of 5 | clean, 406 updates | 33 to 40 | 102 of 102 |
 
 **The 16 sensors without an update** all had to offload 96,000 bytes first. That is 94 blocks, one at a time. An exchange fails with probability 0.19 and then waits 2.5 s, doubling,
-which gives a calculated 0.75 s per block: 11 kbit/s, or 70 s. The example declares 1 Mbit/s, so the planner cannot know. The round closes first, the gateway keeps nothing of a late upload, and the next round
-repeats it whole. The protocol asks for goodput net of retries, and the porting guide now says why. A gateway that stored the rows of a late upload would end the repetition; that is not built.
+which gives a calculated 0.75 s per block: 11 kbit/s, or 70 s. The example declares 1 Mbit/s, so the planner cannot know. The round closed first, the gateway kept nothing of a late upload, and the next round
+repeated it whole. The protocol asks for goodput net of retries, and the porting guide now says why. The gateway now [stores the rows of a late upload](bug-late-upload-is-repeated-whole.md).
 
 Instructions, by QEMU's `-icount shift=0` and a 25 MHz timer. A loop of 1,000,000 measured 1,000,000 to 1,000,040. They include Mbed TLS in software at `-Os` and the example's synthetic rows,
 and exclude the UART. They are not cycles or joules.

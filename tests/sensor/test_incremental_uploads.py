@@ -9,7 +9,7 @@ from joulefed.gateway.jobs.service import SensorService
 from joulefed.learning.series import Readings, encode_readings
 from joulefed.protocol.messages import Declare
 from joulefed.protocol.outcomes import Mode
-from joulefed.protocol.sensor_messages import JobState
+from joulefed.protocol.sensor_messages import JobState, JobStatus
 from tests.support.gateway_farm import PROFILE, create_readings
 from tests.support.scripted_hardware import ScriptedHardware
 from tests.support.waiting import wait_until
@@ -179,3 +179,22 @@ async def test_offload_fits_max_readings_bytes_of_its_gateway(offloads):
     assert offloads.farm.gateways["gateway"]._service.readings.flush_queue()
     assert [(await offloads.run_round())[0] for _ in range(3)] == [HEADER_BYTES + ROW_BYTES] * 3
     assert offloads.job_readings.pop() == offloads.hardware.read_readings(FULL_BYTES // 2)
+
+
+async def test_rows_of_a_late_upload_are_not_sent_again(offloads, monkeypatch):
+    farm, hardware = offloads.farm, offloads.hardware
+    transmit_bytes = hardware.transmit_bytes
+
+    async def transmit_until_next_round(gateway_id, byte_count):
+        await transmit_bytes(gateway_id, byte_count)
+        farm.coordinator.update_status(round_id=(round_id := farm.coordinator.status.round_id + 1))
+        await wait_until(lambda: farm.gateways["gateway"]._service.rounds.status.round_id == round_id)
+
+    await offloads.erase_store("gateway")
+    with monkeypatch.context() as patch:
+        patch.setattr(hardware, "transmit_bytes", transmit_until_next_round)
+        assert await offloads.run_round() == (FULL_BYTES, FULL_BYTES)
+    late_round_id, _ = hardware.ended_jobs[-1]
+    assert await offloads.run_round() == (HEADER_BYTES + ROW_BYTES,) * 2
+    assert hardware.replies[-1].last_job == JobStatus(late_round_id, JobState.LATE)
+    assert offloads.has_trained_on_whole_history()

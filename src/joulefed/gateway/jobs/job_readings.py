@@ -50,7 +50,7 @@ class JobReadings:
         """Store the recent readings, and return True if the store then holds `request.stored`."""
         sensor_id = sensor.sensor_id
         if request.recent_readings:
-            self._store_encoded(sensor, request.recent_readings)
+            self.store_encoded(sensor, request.recent_readings)
         self.oldest_times_s[sensor_id] = request.oldest_reading_unix_s
         return request.stored is not None and self._find_rows(sensor_id, request.stored) is not None
 
@@ -86,7 +86,7 @@ class JobReadings:
             readings = self.store.read_newest(sensor_id, trainer.history_s, self.max_bytes)
             readings = readings.select_range(retired_s, MAX_TIME_S)
         else:
-            readings = self._store_encoded(sensor, request.readings)
+            readings = self.store_encoded(sensor, request.readings)
         if request.stored is not None:
             if (stored := self._find_rows(sensor_id, request.stored)) is None:
                 raise JobRefusedError(request.round_id, JobState.MISSING_READINGS, "the checksum differs")
@@ -109,7 +109,7 @@ class JobReadings:
         """Return the time up to which the stored rows of the sensor's id are those of earlier devices."""
         return max((item.time_s for item in self.get_retirements().get(sensor.sensor_id, ())), default=-1)
 
-    def _store_encoded(self, sensor: SensorRecord, encoded: bytes) -> Readings:
+    def store_encoded(self, sensor: SensorRecord, encoded: bytes) -> Readings:
         sensor_id = sensor.sensor_id
         readings = decode_readings(encoded, len(self.store.channel_names))
         # The gateway sets the sensor's clock, so a later row has a wrong time, unless the gateway's own

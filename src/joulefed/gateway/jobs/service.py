@@ -180,6 +180,8 @@ class SensorService:
             detail = f"the state of the first upload is {job.state.name.lower()}"
             raise JobRefusedError(round_id, JobState.DUPLICATE, detail)
         if not self.rounds.is_open(round_id):
+            if isinstance(request, ReadingsUpload) and request.readings and round_id > job.round_id:
+                return self._store_late_upload(sensor, request)
             raise JobRefusedError(round_id, JobState.LATE, f"round {round_id} is not open")
         status = self.rounds.status
         if not isinstance(request, AirtimeRequest):
@@ -198,6 +200,12 @@ class SensorService:
         received = JobStatus(round_id, JobState.RECEIVED)
         self.delivery.set_job_status(sensor.sensor_id, received)
         return received
+
+    def _store_late_upload(self, sensor: SensorRecord, request: ReadingsUpload) -> JobStatus:
+        """Answer `received`: after a refusal, the sensor would repeat the rows and could be late again."""
+        self._job_readings.store_encoded(sensor, request.readings)
+        self.delivery.set_job_status(sensor.sensor_id, JobStatus(request.round_id, JobState.LATE))
+        return JobStatus(request.round_id, JobState.RECEIVED)
 
     def _reserve_airtime(self, sensor: SensorRecord, request: AirtimeRequest) -> AirtimeReply:
         is_offload = request.transfer is Transfer.READINGS
