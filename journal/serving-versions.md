@@ -58,5 +58,5 @@ The client and round logic of 0.4.0, on 200 dense gateways at 4 bits, ran two ve
 ## Miss
 
 At full size on separate machines, 99% now hold the step after 7.1 to 7.3 s, and after 9.7 s with two replicas. The links carry 62 to 77% of their rate, where the pacer allows 90%.
-The cause is not isolated. In an earlier run there, the cores were 43 to 71% idle, yet 0.5 to 1.4 of each machine's four event loops were waiting for a core, and a late timer makes up only 10 ms.
+On [machines with less stolen time](platform-rounds.md#results) it took 5.7 to 6.8 s. The cause is not isolated. In an earlier run there, the cores were 43 to 71% idle, yet 0.5 to 1.4 of each machine's four event loops were waiting for a core, and a late timer makes up only 10 ms.
 The controller may also still react to the tunnel's delay. A run with `MAX_DECREASE = 0`, and one with a larger `MAX_BURST_S`, would tell the two apart.
