@@ -73,6 +73,7 @@ for half as much CPU again and 0.7 GB more memory in all. Of the remaining 0.8 s
 | three daemons with CoAP sensors, rounds 1 to 4 | 428, 178, 171, 122 | 0.351 for the last |
 | the same on ten cores of their own, rounds 1 to 5 | 127, 118, 120, 119, 120 | 0.341 to 0.346 after the first |
 | three daemons with MQTT sensors, fifth round | 138 | 0.398 |
+| the same at ea164c9a, on six cores, rounds 1 to 3 | 651, 648, 646 | 1.9 |
 | the same on eight cores, with offers allowed at an airtime of 0, rounds 1 to 4 | 652, 627, 667, 650 | 1.9 |
 
 We had budgeted 15 kB for reports and replies, and found over 20 with generated gateways and 56 with MQTT sensors. Compressing them halves both.
@@ -80,5 +81,5 @@ The spacings also grew from 2.6 and 4.3 to 2.7 and 4.6, which saved 3 kB.
 
 The CoAP daemons' first run shared its cores with other benchmarks.
 
-**Miss:** MQTT farms exceed the budget. They got no offers, so a round took 46 reports instead of 6. In the later run they sent the bytes of about nine batches, also in the first round, which has no offers.
+**Miss:** MQTT farms exceed the budget. They got no offers, so a round took 46 reports instead of 6. In the later runs they sent the bytes of about nine batches, also in the first round, which has no offers.
 Allowing offers at an airtime of 0 did not help, and was dropped. The cause is not isolated.

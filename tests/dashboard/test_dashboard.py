@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import math
+import re
 import signal
 import subprocess
 import sys
@@ -351,7 +352,8 @@ async def test_page_keeps_the_focus_retries_a_round_and_shows_every_column(tmp_p
             await publish_round(client, gateway)
             await expect(page.locator("#history")).to_contain_text("version 2")
             await expect(first_round).to_be_focused()
-            await expect(page.locator("#round-summary")).to_contain_text("Round 2 published")
+            explanation = re.compile("Round 2 (published|took)")  # The latter if it was slower than round 1.
+            await expect(page.locator("#round-summary")).to_contain_text(explanation)
             await expect(page.locator("#round-legend")).to_contain_text("Limit:")
             await check_columns_are_visible(page)
             await check_formats(page)
