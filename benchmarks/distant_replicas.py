@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 from load.command_line import parse_count, parse_duration, run_benchmark
-from load.leader_faults import count_log_events
+from load.replica_faults import count_log_events
 from tests.faults.checker import check_history
 from tests.faults.harness import Setup, open_harness
 from tests.faults.injection.network import Flow, Rule

@@ -3,7 +3,8 @@
 1. Run with one `--replica` each and the options of the measurement. That only writes DIRECTORY, which keeps
    those options. Copy it to every machine. The machines' clocks must be synchronized.
 2. On each replica's machine, run with `--run-replica replica-N`, until the end. It starts the replica, serves
-   its resource samples, and injects each fault if that replica leads.
+   its resource samples, and injects each fault that applies to it. A slow link is limited by the machine's
+   own queues, which requires root.
 3. On each of the `--shard-count` generator machines, run with `--shard INDEX`.
 
 Shard 0 schedules the rounds, receives the other shards' results at `--collector`, verifies each version, and
@@ -43,15 +44,21 @@ from load.testbed import connect_testbed, write_remote_bundles
 
 ARGUMENTS_FILE_NAME = "benchmark.json"
 MIN_FAULT_LEAD_S = 25.0  # A replica's host must see the schedule before the announcement replaces it.
+MIN_NOTICE_S = 5.0  # Each host polls the status for the start and the end of a fault.
 
 
 def write_cluster_directory(options: argparse.Namespace) -> dict[str, str]:
     if options.shard_count > 1 and not options.collector:
         raise InputError(f"--shard-count={options.shard_count} requires --collector")
-    if any(fault.kind == "cut" for fault in options.faults):
-        raise InputError("--cut-after requires the links of wake_storm.py")
-    if options.faults and options.lead < MIN_FAULT_LEAD_S:
-        raise InputError(f"--lead={options.lead:g} is below the {MIN_FAULT_LEAD_S:g} s that a fault requires")
+    for fault in options.faults:
+        if fault.kind in ("cut", "peer-cut", "rolling-restart"):
+            raise InputError(f"--{fault.kind}-after is available only in wake_storm.py")
+        if options.lead < MIN_FAULT_LEAD_S:
+            raise InputError(f"--lead={options.lead:g} is below the {MIN_FAULT_LEAD_S:g} s of a faulty round")
+        if min(options.recovery, options.lead + fault.after_s) < MIN_NOTICE_S:
+            raise InputError(
+                f"--recovery, and the time from --lead to a fault, must be at least {MIN_NOTICE_S:g} s"
+            )
     scenario = build_scenario(options)
     replicas = tuple(
         parse_replica_address(text, f"replica-{number}") for number, text in enumerate(options.addresses, 1)
@@ -71,10 +78,9 @@ def write_cluster_directory(options: argparse.Namespace) -> dict[str, str]:
 
 async def run_replica(options: argparse.Namespace, stored: argparse.Namespace) -> dict:
     cluster = BundleCluster(Deployment(options.directory), options.log_dir or options.directory)
-    faults = dict(enumerate(stored.faults, stored.rounds - len(stored.faults) + 1))
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     with suppress(asyncio.CancelledError):
-        await ReplicaHost(cluster, options.run_replica).run_replica(stored.report_port, faults, stored.lead)
+        await ReplicaHost(cluster, options.run_replica).run_replica(stored)
     return {}
 
 
@@ -125,11 +131,11 @@ if __name__ == "__main__":
     setup = parser.add_argument_group("step 1")
     setup.add_argument("--replica", dest="addresses", action="append", metavar="HOST[:PORT]")
     setup.add_argument("--partitions", type=parse_count, help="default: derived from the load")
-    setup.add_argument("--link-mbps", type=parse_count, default=1000, help="each replica's, for the table")
+    setup.add_argument("--link-mbps", type=parse_count, default=1000, help="each replica's")
     setup.add_argument("--report-port", type=parse_count, default=7099, help="of each replica's samples")
     setup.add_argument("--shard-count", type=parse_count, default=1)
     setup.add_argument("--collector", metavar="HOST:PORT", help="the address at which shard 0 listens")
-    add_scenario_options(setup, round_count=3, idle_s=0.0)
+    add_scenario_options(parser, round_count=3, idle_s=0.0)
     machine = parser.add_argument_group("steps 2 and 3")
     machine.add_argument("--run-replica", metavar="NAME")
     machine.add_argument("--log-dir", type=Path, help="for the replica's log; default: the directory")

@@ -23,8 +23,6 @@ from load.testbed import add_testbed_options, start_testbed
 
 
 def check_options(options: argparse.Namespace) -> None:
-    if any(fault.kind == "cut" for fault in options.faults) and not options.link_mbps:
-        raise InputError("--cut-after requires --link-mbps")
     if options.profile_dir and options.profile_dir.exists():
         raise InputError(f"--profile-dir={options.profile_dir} already exists")
 

@@ -63,7 +63,7 @@ The rules named the coordinator only if a partition missed the whole round, or i
 The totals are in the head, and not in the segments: a successor continues them without a replay, the leader sees a partition that never wrote again, and the log's format is unchanged.
 Gaps between the segments' times were rejected on paper, because gateways with offers are silent on purpose.
 
-`slow_replica.py`, real processes on one to three cores, one run each:
+`slow_replica.py` (now `wake_storm.py --explain`), real processes on one to three cores, one run each:
 
 | fleet | fault | close, s (usual) | named |
 | --- | --- | --- | --- |

@@ -3,8 +3,8 @@
 import ctypes
 import os
 import subprocess
-from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from typing import NamedTuple
 
 from joulefed.deployment.local import LOOPBACK_HOST
@@ -20,6 +20,11 @@ LOOPBACK_COMMANDS = (
 )
 # One FIFO for all connections, so bulk transfers delay and drop etcd's packets too.
 QUEUE_OPTIONS = "burst 256kb latency 20ms"
+UNUSED_ADDRESS = "02:00:00:00:00:01"
+INGRESS_DEVICE = "joulefed-in"  # A queue can only delay outgoing packets, so incoming ones pass this device.
+
+# Takes a replica's name and a rate in Mbit/s, which applies while the context is open.
+RateLimiter = Callable[[str, float], AbstractContextManager[None]]
 
 
 class Link(NamedTuple):
@@ -86,13 +91,52 @@ def _configure_router(router: str, namespace: str, number: int) -> None:
     _run_commands(*(f"ip netns exec {router} {command}" for command in commands))
 
 
-def set_link_rate(name: str, rate_mbps: float) -> None:
-    """Change the rate of a link that has no router."""
+@contextmanager
+def limit_link_rate(normal_mbps: int, is_routed: bool, name: str, rate_mbps: float) -> Iterator[None]:
+    """Change the rate of a link of `create_links`: at its router, or else in the replica's own queue."""
+    namespace = _get_namespace(name)
+    shaper, device = (f"{namespace}-router", "outside") if is_routed else (namespace, "eth0")
+
+    def set_rate(mbps: float) -> None:
+        queue = f"root tbf rate {mbps}mbit {QUEUE_OPTIONS}"
+        _run_commands(
+            f"tc qdisc change dev {name} {queue}", f"tc -netns {shaper} qdisc change dev {device} {queue}"
+        )
+
+    set_rate(rate_mbps)
+    try:
+        yield
+    finally:
+        set_rate(normal_mbps)
+
+
+@contextmanager
+def limit_interface_rate(interface: str, rate_mbps: float) -> Iterator[None]:
+    """Limit an interface of this machine in both directions. It must have the default queue."""
     queue = f"root tbf rate {rate_mbps}mbit {QUEUE_OPTIONS}"
-    _run_commands(
-        f"tc qdisc change dev {name} {queue}",
-        f"tc -netns {_get_namespace(name)} qdisc change dev eth0 {queue}",
-    )
+    with ExitStack() as stack:
+        _run_commands(f"tc qdisc add dev {interface} {queue}")
+        stack.callback(_run_commands, f"tc qdisc delete dev {interface} root")
+        _run_commands(f"ip link add name {INGRESS_DEVICE} up type ifb")
+        stack.callback(_run_commands, f"ip link delete {INGRESS_DEVICE}")
+        _run_commands(f"tc qdisc add dev {INGRESS_DEVICE} {queue}", f"tc qdisc add dev {interface} ingress")
+        stack.callback(_run_commands, f"tc qdisc delete dev {interface} ingress")
+        _run_commands(
+            f"tc filter add dev {interface} ingress u32 match u32 0 0"
+            f" action mirred egress redirect dev {INGRESS_DEVICE}"
+        )
+        yield
+
+
+@contextmanager
+def drop_peer_packets(name: str, host: str, peer_name: str, peer_host: str) -> Iterator[None]:
+    """Silently drop the packets between two replicas, by sending them to an unused hardware address."""
+    ends = [(_get_namespace(name), peer_host), (_get_namespace(peer_name), host)]
+    for namespace, address in ends:
+        _run_commands(f"ip -netns {namespace} neighbor replace {address} lladdr {UNUSED_ADDRESS} dev eth0")
+    yield
+    for namespace, address in ends:
+        _run_commands(f"ip -netns {namespace} neighbor delete {address} dev eth0")
 
 
 @contextmanager
@@ -100,7 +144,7 @@ def drop_generator_packets(name: str, host: str) -> Iterator[None]:
     """Silently drop the packets between the generator and the replica behind the link `name`."""
     route = f"blackhole {NETWORK}.254"
     _run_commands(
-        f"ip neighbor replace {host} lladdr 02:00:00:00:00:01 dev switch",
+        f"ip neighbor replace {host} lladdr {UNUSED_ADDRESS} dev switch",
         f"ip -netns {_get_namespace(name)} route add {route}",
     )
     yield
@@ -118,4 +162,4 @@ def _run_commands(*commands: str) -> None:
         try:
             subprocess.run(command.split(), check=True)
         except (OSError, subprocess.CalledProcessError) as error:
-            raise InputError(f"--link-mbps requires iproute2 and network namespaces: {error}") from error
+            raise InputError(f"shaping a link requires iproute2 and network namespaces: {error}") from error

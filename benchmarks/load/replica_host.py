@@ -1,5 +1,6 @@
 """One replica on a machine of its own: its process, its samples, and the faults that are scheduled for it."""
 
+import argparse
 import asyncio
 import contextlib
 import os
@@ -7,7 +8,6 @@ import socket
 import threading
 import time
 from collections import Counter
-from collections.abc import Mapping
 from dataclasses import dataclass
 from multiprocessing import AuthenticationError
 from multiprocessing.connection import Client, Listener
@@ -23,7 +23,8 @@ from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol.operator import ClusterStatus
 from joulefed.supervisor.bootstrap import bootstrap_replica
 from load.command_line import report_progress
-from load.leader_faults import LOG_EVENTS, LeaderFault, apply_fault, count_log_events, wait_for_fault_time
+from load.links import limit_interface_rate
+from load.replica_faults import LOG_EVENTS, FaultInjector, ReplicaFault, count_log_events, wait_for_fault_time
 from load.resources import ReplicaMonitor, ReplicaSamples
 from tests.faults.injection.etcd import move_etcd_leader
 
@@ -44,7 +45,7 @@ class HostReport:
 
     def get_fault_time(self, round_id: int) -> float:
         if round_id not in self.fault_times_s:
-            raise JoulefedError(f"the leader's host injected no fault in round {round_id}")
+            raise JoulefedError(f"the replica's host injected no fault in round {round_id}")
         return self.fault_times_s[round_id] - get_clock_origin()
 
 
@@ -91,25 +92,32 @@ class ReplicaHost:
         self._config = cluster.replica_configs[name]
         self._fault_times_s: dict[int, float] = {}
 
-    async def run_replica(self, report_port: int, faults: Mapping[int, LeaderFault], lead_s: float) -> None:
-        """Run until cancelled. Each of `faults`, by round id, applies if this replica then leads."""
+    async def run_replica(self, options: argparse.Namespace) -> None:
+        """Run until cancelled. Each of `options.faults` applies if this replica then has its role."""
         cluster, name = self._cluster, self._name
         host = socket.gethostbyname(self._config.address.host)
+        interface = _find_interface(host)
         monitor = ReplicaMonitor(
             lambda: cluster.processes[name].pid,
             self._config.data_directory,
             sorted(os.sched_getaffinity(0)),
-            _find_interface(host),
+            interface,
         )
+        if interface is None and any(fault.kind == "slow-link" for fault in options.faults):
+            raise InputError(f"--slow-link-after requires an interface other than the loopback for {host}")
         bootstrap_replica(self._config)
-        listener = Listener((host, report_port), authkey=cluster.client_config.tls.key.read_bytes())
+        listener = Listener((host, options.report_port), authkey=cluster.client_config.tls.key.read_bytes())
         with cluster:
             cluster.start_replica(name)
             with monitor:
                 threading.Thread(target=self._serve_reports, args=(listener, monitor), daemon=True).start()
                 async with OperatorClient(cluster.client_config, timeout_s=60.0) as operator:
-                    for round_id, fault in faults.items():
-                        await self._inject_fault(operator, round_id, fault, lead_s)
+                    injector = FaultInjector(
+                        cluster, operator, options, lambda _, mbps: limit_interface_rate(interface, mbps)
+                    )
+                    first_round_id = options.rounds - len(options.faults) + 1
+                    for round_id, fault in enumerate(options.faults, first_round_id):
+                        await self._inject_fault(operator, injector, round_id, fault, options.lead)
                 await asyncio.Future()
 
     def _serve_reports(self, listener: Listener, monitor: ReplicaMonitor) -> None:
@@ -122,7 +130,12 @@ class ReplicaHost:
                     )
 
     async def _inject_fault(
-        self, operator: OperatorClient, round_id: int, fault: LeaderFault, lead_s: float
+        self,
+        operator: OperatorClient,
+        injector: FaultInjector,
+        round_id: int,
+        fault: ReplicaFault,
+        lead_s: float,
     ) -> None:
         while True:
             status = await _poll_status(operator)
@@ -134,13 +147,14 @@ class ReplicaHost:
             )
             if is_scheduled and status.round_id == round_id - 1:
                 break
-        if status.leader != self._name:
+        if self._name not in fault.choose_replicas(self._cluster.replica_configs, status.leader):
             return
         opening_s = time.monotonic() + status.next_round_after_s
-        await move_etcd_leader(self._cluster, self._name)  # Losing etcd's leader too is the slower case.
+        if fault.role != "all":  # Losing etcd's leader too is the slower case.
+            await move_etcd_leader(self._cluster, self._name)
         await wait_for_fault_time(operator, fault, round_id, opening_s)
         self._fault_times_s[round_id] = time.time()
-        async with apply_fault(self._cluster, self._name, fault.kind):
+        async with injector.apply_fault(fault.kind, [self._name]):
             while not (await _poll_status(operator)).is_paused:
                 pass
         if not self._cluster.is_running(self._name):

@@ -12,8 +12,8 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from joulefed.archive.reader import explain_round
 from joulefed.deployment.specification import choose_batch_interval
-from joulefed.errors import InputError
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.simulation.experiment import run_policy
@@ -25,9 +25,9 @@ from load.farm_round import StormGateway
 from load.farms import is_dense, scale_reference_fleet
 from load.fleet import GatewayKind, connect_fleet
 from load.gateway_events import EventfulGateway
-from load.leader_faults import add_fault_options
+from load.replica_faults import add_fault_options, check_faults
 from load.storm import PhaseDurations, measure_round
-from load.testbed import READY_TIMEOUT_S, Testbed
+from load.testbed import READY_TIMEOUT_S, AbandonedRoundError, Testbed
 from load.time_table import format_time_table
 from load.updates import NormalUpdates
 
@@ -47,7 +47,7 @@ def add_scenario_options(parser: argparse.ArgumentParser, round_count: int, idle
         "--fetch-first-copy", action="store_true", help="every gateway downloads version 0 of a dense model"
     )
     add_fault_options(parser)
-    parser.add_argument("--recovery", type=parse_duration, default=10.0, help="seconds between faulty rounds")
+    parser.add_argument("--explain", action="store_true", help="add each round's explanation")
     parser.add_argument(
         "--settle",
         type=float,
@@ -60,8 +60,7 @@ def add_scenario_options(parser: argparse.ArgumentParser, round_count: int, idle
 
 
 def build_scenario(options: argparse.Namespace) -> Scenario:
-    if len(options.faults) > options.rounds:
-        raise InputError(f"--rounds={options.rounds} is less than the {len(options.faults)} faults")
+    check_faults(options)
     overrides = {"wake_window_s": options.wake_window} if options.wake_window else {}
     scenario = scale_reference_fleet(options.sensors, options.seed, options.scenario, **overrides)
     table = replace(
@@ -120,7 +119,7 @@ def _compute_limit(
     """The simulator's coordinator costs nothing, but no replica sends faster than its link."""
     if publish_s is None or delay_s is None:
         return {}
-    replica_count = len(figures["replicas"]) - (figures["faulty_replica"] is not None)
+    replica_count = len(figures["replicas"]) - (figures["failed_replica"] is not None)
     version_bits = 8 * figures["version_bytes_per_gateway"] * figures["gateway_count"]
     sending_s = version_bits / (1e6 * link_mbps * replica_count) if link_mbps else 0.0
     return {
@@ -155,9 +154,17 @@ async def measure_scenario(
     faults = [None] * (options.rounds - len(options.faults)) + options.faults
     for index, durations in enumerate(list_durations(options)):
         directory = profile_directory and profile_directory / f"round-{index + 1}"
-        figures = await measure_round(testbed, StormGateway, faults[index], durations, directory)
-        figures |= _compute_limit(figures, *delays_s[index], testbed.link_mbps)
-        report_progress(format_time_table(figures, testbed.link_mbps))
+        try:
+            figures = await measure_round(testbed, StormGateway, faults[index], durations, directory)
+        except AbandonedRoundError as error:
+            figures = error.figures
+            report_progress(str(error))
+        else:
+            figures |= {"is_abandoned": False} | _compute_limit(figures, *delays_s[index], testbed.link_mbps)
+            report_progress(format_time_table(figures, testbed.link_mbps))
+        if options.explain:
+            figures["explanation"] = (await explain_round(testbed.operator, figures["round_id"])).summary
+            report_progress(figures["explanation"])
         rounds.append(figures)
         if faults[index]:
             await testbed.operator.pause()  # The replica's host starts it again when it sees the pause.

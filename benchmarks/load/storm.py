@@ -8,17 +8,18 @@ from typing import NamedTuple
 
 from load.command_line import report_progress
 from load.farm_round import StormGateway
-from load.leader_faults import LeaderFault, apply_fault, wait_for_fault_time
 from load.period import PeriodMeter
+from load.replica_faults import ReplicaFault, wait_for_fault_time
 from load.round_figures import compute_round_figures, summarize_traffic
-from load.testbed import OPENING_DELAY_S, Testbed
+from load.testbed import OPENING_DELAY_S, AbandonedRoundError, Testbed
 from load.time_table import compute_time_table
 from tests.faults.injection.etcd import move_etcd_leader
 
 PROGRESS_KEYS = (
     *("round_delay_s", "publish_delay_s", "fault_delay_s", "quorum_to_publish_s"),
     *("quorum_to_held_s", "version_sending_s", "wait_p99_s", "wait_max_s"),
-    *("healthy_takeover_count", "round_cpu_s", "survivor_cpu_fraction", "idle_core_count", "period_cpu_s"),
+    *("takeover_count", "healthy_takeover_count", "round_cpu_s", "survivor_cpu_fraction"),
+    *("idle_core_count", "period_cpu_s", "jobs_per_update"),
     *("peak_rss_bytes", "request_count", "batch_count", "check_in_count", "early_offer_count"),
     *("hand_over_count", "generator_cpu_s", "generator_lag_s"),
 )
@@ -38,7 +39,7 @@ class PhaseDurations(NamedTuple):
 async def measure_round(
     testbed: Testbed,
     gateway_type: type[StormGateway],
-    fault: LeaderFault | None = None,
+    fault: ReplicaFault | None = None,
     durations: PhaseDurations = PhaseDurations(),  # noqa: B008
     profile_directory: Path | None = None,
 ) -> dict:
@@ -47,8 +48,10 @@ async def measure_round(
     await generators.call_actors(gateway_type.prepare_round)
     start_usages = await generators.measure_usage()
     status = await testbed.operator.get_status(include_replicas=False)
-    faulty_replica = status.leader if fault else None
-    failed_replica = None if fault and fault.kind == "cut" else faulty_replica
+    names = testbed.hosts or testbed.replica_cores
+    faulty_replicas = fault.choose_replicas(names, status.leader) if fault else []
+    # Its partitions are expected to move, and its cores do not count.
+    failed_replica = faulty_replicas[0] if fault and fault.role != "all" and fault.kind != "cut" else None
     if cluster and failed_replica:  # Losing etcd's leader too is the slower case.
         await move_etcd_leader(cluster, failed_replica)
     start_counts = testbed.count_log_events()
@@ -59,7 +62,7 @@ async def measure_round(
                 return None
             await wait_for_fault_time(testbed.operator, fault, round_id, opening_s)
             delay_s = time.monotonic() - opening_s
-            await faults.enter_async_context(apply_fault(cluster, faulty_replica, fault.kind))
+            await faults.enter_async_context(testbed.injector.apply_fault(fault.kind, faulty_replicas))
             return delay_s
 
         with testbed.monitor_replicas() as samples:
@@ -81,9 +84,31 @@ async def measure_round(
                 with meter.measure_phase("idle"):
                     await asyncio.sleep(durations.idle_s)
         end_counts = testbed.count_log_events()
+        end_owners = (await testbed.operator.get_status(include_replicas=False)).owners
     end_usages = await generators.measure_usage()
     update_count = sum(record.update_count for record in records)
-    figures = compute_round_figures(await testbed.verify_round(round_id, update_count), records, opening_s)
+    if fault and testbed.hosts:
+        fault_delay_s = testbed.hosts[faulty_replicas[0]].fetch_report().get_fault_time(round_id) - opening_s
+    takeovers, interruptions = (end - start for start, end in zip(start_counts, end_counts, strict=True))
+    fault_figures = {
+        "fault": fault and fault.kind,
+        "fault_delay_s": fault_delay_s,
+        "faulty_replica": ", ".join(faulty_replicas) or None,
+        "failed_replica": failed_replica,
+        "owners_before": list(status.owners),
+        "owners_after": list(end_owners),
+        "takeover_count": takeovers.total(),
+        "healthy_takeover_count": sum(
+            count for index, count in takeovers.items() if status.owners[index] != failed_replica
+        ),
+        "interrupted_commit_count": interruptions.total(),
+    }
+    try:
+        summary = await testbed.verify_round(round_id, update_count)
+    except AbandonedRoundError as error:
+        error.figures |= fault_figures
+        raise
+    figures = compute_round_figures(summary, records, opening_s) | fault_figures
     figures |= summarize_traffic(traffics) | {
         "gateway_count": len(records),
         "generator_cpu_s": sum(cpu_s for cpu_s, _ in end_usages) - sum(cpu_s for cpu_s, _ in start_usages),
@@ -91,10 +116,7 @@ async def measure_round(
         "generator_rss_bytes": sum(rss_bytes for _, rss_bytes in end_usages),
         "time_table": compute_time_table(records, samples, opening_s, opening_s + figures["publish_delay_s"]),
     }
-    if fault and testbed.hosts:
-        fault_delay_s = testbed.hosts[faulty_replica].fetch_report().get_fault_time(round_id) - opening_s
     if samples:
-        takeovers, interruptions = (end - start for start, end in zip(start_counts, end_counts, strict=True))
         # A cluster that announces no round does nothing for it before the opening.
         is_announced = any(record.is_announced for record in records)
         start_s = meter.phases["before_opening"].start_s if is_announced else opening_s
@@ -116,14 +138,6 @@ async def measure_round(
             ],
             **meter.summarize_period(status.settings.period_s),
             "peak_rss_bytes": max(usage["peak_rss_bytes"] for usage in usages.values()),
-            "killed_replica": faulty_replica if fault and fault.kind in ("kill", "restart") else None,
-            "fault_delay_s": fault_delay_s,
-            "faulty_replica": faulty_replica,
-            "takeover_count": takeovers.total(),
-            "healthy_takeover_count": sum(
-                count for index, count in takeovers.items() if status.owners[index] != failed_replica
-            ),
-            "interrupted_commit_count": interruptions.total(),
             "cpu_per_update_s": sum(usage["cpu_s"] for usage in usages.values()) / update_count,
             "replicas": usages,
         }

@@ -30,15 +30,14 @@ from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from load.command_line import parse_count, parse_duration, report_progress
 from load.gateway import GeneratedGateway
-from load.leader_faults import LOG_EVENTS, count_log_events
-from load.links import create_links
+from load.links import create_links, limit_link_rate
 from load.pool import GeneratorPool
+from load.replica_faults import LOG_EVENTS, READY_TIMEOUT_S, FaultInjector, count_log_events
 from load.replica_host import HostClient
 from load.resources import ReplicaMonitor, ReplicaSamples, is_worker, list_process_tree
 from load.updates import verify_version
 
 REPLICA_COUNT = 3
-READY_TIMEOUT_S = 300.0
 OPENING_DELAY_S = 1.0
 
 
@@ -70,6 +69,22 @@ def build_pinning_prefix(cores: Iterable[int]) -> list[str]:
     return ["taskset", "--cpu-list", ",".join(map(str, cores))]
 
 
+class AbandonedRoundError(JoulefedError):
+    def __init__(self, summary: RoundSummary) -> None:
+        super().__init__(
+            f"round {summary.round_id} was abandoned with {summary.update_count} of {summary.quorum} updates"
+        )
+        self.figures = {
+            "round_id": summary.round_id,
+            "is_abandoned": True,
+            "round_delay_s": None,
+            "close_delay_s": summary.close_delay_s,
+            "update_count": summary.update_count,
+            "quorum": summary.quorum,
+            "assigned_count": summary.assigned_count,
+        }
+
+
 @dataclass(frozen=True)
 class Testbed:
     client_config: ClientConfig
@@ -80,6 +95,7 @@ class Testbed:
     replica_cores: dict[str, list[int]]  # Of the replicas on this machine.
     link_mbps: int | None = None  # Of each replica.
     hosts: dict[str, HostClient] = field(default_factory=dict)  # Of the replicas on other machines.
+    injector: FaultInjector | None = None  # For the replicas on this machine.
 
     async def schedule_round(self, delay_s: float = OPENING_DELAY_S) -> tuple[int, float]:
         """Schedule the next round. Return its id and its opening time on the monotonic clock."""
@@ -140,6 +156,10 @@ class Testbed:
     async def verify_round(self, round_id: int, acknowledged_count: int) -> RoundSummary:
         """Raise JoulefedError unless the round published exactly the acknowledged updates."""
         (summary,) = await self.operator.list_rounds(1, before_round_id=round_id + 1)
+        if summary.phase is RoundPhase.ABANDONED:
+            await self.generators.call_actors(GeneratedGateway.take_saved_sums)
+            await self.generators.call_actors(GeneratedGateway.get_version_digest)  # Every shard calls it.
+            raise AbandonedRoundError(summary)
         if summary.phase is not RoundPhase.PUBLISHED or summary.update_count != acknowledged_count:
             raise JoulefedError(f"{acknowledged_count} updates were acknowledged, but the round is {summary}")
         _, base = await self.operator.fetch_model(summary.version - 1)
@@ -209,7 +229,9 @@ async def start_testbed(
                 cluster.client_config,
                 cluster.directory / "clients",
             )
-            yield Testbed(*clients, issue_config, cluster, cores_by_name, options.link_mbps)
+            limit_rate = partial(limit_link_rate, options.link_mbps, options.routed_links)
+            injector = FaultInjector(cluster, clients[1], options, limit_rate)
+            yield Testbed(*clients, issue_config, cluster, cores_by_name, options.link_mbps, {}, injector)
 
 
 _load_authority = cache(Authority)
