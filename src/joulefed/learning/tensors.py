@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from joulefed.learning.blocks import Blocks, Floats, ModelSlice, Values
 from joulefed.learning.tensor_kinds import get_variance_names, infer_kind_from_name
+from joulefed.protocol.models import MAX_MODEL_COUNT
 from joulefed.protocol.settings import ModelLayout, ModelSettings
 from joulefed.protocol.tensors import STATISTIC_KINDS, Tensor, TensorKind
 
@@ -161,7 +162,7 @@ class TensorTable:
         flat_mean[variances] = np.maximum(flat_mean[variances], min_changes)
 
 
-@lru_cache(maxsize=8)
+@lru_cache(maxsize=2 * MAX_MODEL_COUNT)
 def get_table(layout: ModelLayout, tensors: tuple[Tensor, ...] = ()) -> TensorTable:
     """Return the table that a process shares among its gateways or partitions."""
     return TensorTable(layout, tensors)
@@ -173,7 +174,7 @@ def get_model_table(model: ModelSettings) -> TensorTable:
     return _build_model_table(model.layout, tuple((model.tensor_shapes or {}).items()), kinds)
 
 
-@lru_cache(maxsize=8)
+@lru_cache(maxsize=2 * MAX_MODEL_COUNT)
 def _build_model_table(
     layout: ModelLayout,
     shapes: tuple[tuple[str, tuple[int, ...]], ...],

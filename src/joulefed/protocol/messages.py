@@ -16,6 +16,16 @@ from msgspec import Meta
 
 from joulefed.protocol.fields import MAX_QUANTITY, Count, Counter, Name, NonNegative, Positive, PositiveCount
 from joulefed.protocol.hyperparameters import Hyperparameters
+from joulefed.protocol.models import (
+    DEFAULT_MODEL_ID,
+    MAX_MODEL_COUNT,
+    Comparison,
+    LabelKind,
+    ModelBits,
+    ModelFault,
+    ModelId,
+    ModelName,
+)
 from joulefed.protocol.outcomes import (
     DecisionReason,
     ErrorCode,
@@ -145,6 +155,8 @@ class CheckIn(Row, frozen=True):
     waited_s: NonNegative = 0.0  # Since the sensor's request.
     poll_after_s: NonNegative = 0.0  # Until its next request. 0 if it is waiting for this message's reply.
     has_other_model: bool = False  # It states another layout or trainer, so `has_labels` is False too.
+    # `has_labels` is about model 0. These are the other models for which it lacks labels or readings.
+    excluded_model_bits: ModelBits = 0
 
 
 class Decision(Row, frozen=True):
@@ -188,6 +200,7 @@ class Offer(Row, frozen=True):
     max_budget_j: float = (
         0.0  # Of a cell: its recorded allowance, since `energy_j` is its charge. Otherwise 0.
     )
+    model_id: int = DEFAULT_MODEL_ID  # A job of any other model is an offload.
 
 
 class OfferTerms(Row, frozen=True):
@@ -223,7 +236,7 @@ class RoundStatus(Row, frozen=True):
 
     round_id: int
     phase: RoundPhase
-    version: int  # The newest published version, which is the base of an open round.
+    version: int  # The newest published version of model 0, which is the base of an open round.
     revision: int  # Changes with the round or its schedule. (round_id, revision) orders statuses.
     deadline_after_s: float
     next_round_after_s: float  # While the cluster is paused or the opening is overdue: a poll interval.
@@ -271,6 +284,17 @@ class Connected(Message, frozen=True):
     tensors: tuple[Tensor, ...] = ()  # In the model's order. Empty if it is one array of gradients.
 
 
+class ModelDeclaration(Row, frozen=True):
+    """A gateway's state for one model. It gets jobs only with labels and without a `fault`."""
+
+    model_id: ModelId
+    label_policy: LabelPolicy | None = None
+    fault: ModelFault | None = None
+    job_cpu_s: NonNegative = 0.0  # 0 stands for that of the gateway's profile.
+    validation: Validation | None = None  # Without it, the gateway's previous one stays.
+    comparison: Comparison | None = None  # Of a candidate.
+
+
 class Declare(Message, frozen=True):
     """State the gateway's resources. The highest (connection_number, sequence) wins.
 
@@ -287,6 +311,8 @@ class Declare(Message, frozen=True):
     health: GatewayHealth | None = None
     is_label_key_new: bool = False  # The gateway has created the key, and no cluster has accepted it.
     validation: Validation | None = None  # Without it, the gateway's previous one stays.
+    # The fields above are about model 0. A model that is not listed here gets no job on this gateway.
+    models: Annotated[tuple[ModelDeclaration, ...], Meta(max_length=MAX_MODEL_COUNT)] = ()
 
 
 class Declared(Message, frozen=True):
@@ -314,6 +340,7 @@ class HandOver(Row, frozen=True):
     upload_limit_bytes: Count = 0  # The readings that an offload's `estimated_j` covers.
     # From the start to the round's deadline. Unlike `start_after_s`, it still holds if the report is delayed.
     start_to_deadline_s: NonNegative = 0.0
+    model_id: ModelId = DEFAULT_MODEL_ID  # The offer's, which a later offer may have replaced.
 
 
 class Release(Row, frozen=True):
@@ -339,6 +366,8 @@ class CheckIns(Message, frozen=True):
     releases: Annotated[tuple[Release, ...], Meta(max_length=MAX_ITEMS_PER_REQUEST)] = ()
     # The jobs of decisions whose round closed before their sensors heard of them.
     undelivered_jobs: Annotated[tuple[LostJob, ...], Meta(max_length=MAX_ITEMS_PER_REQUEST)] = ()
+    # Sensors that have uploaded for a job whose model the gateway does not know, as after its restart.
+    queried_sensor_ids: Annotated[tuple[Name, ...], Meta(max_length=MAX_ITEMS_PER_REQUEST)] = ()
 
 
 class Decisions(Message, frozen=True):
@@ -356,6 +385,8 @@ class Decisions(Message, frozen=True):
     # ended, and each further one no sooner than this much later.
     batch_gap_s: float = 0.0
     is_called: bool = False  # The gateway takes part in the next round, whatever its cohort.
+    # By sensor id, for those of `queried_sensor_ids` that have a job or an offer in the round.
+    job_model_ids: dict[str, int] | None = None
 
 
 class Batch(Message, frozen=True):
@@ -370,6 +401,7 @@ class Batch(Message, frozen=True):
     precision_bits: PrecisionBits = 32  # Below 32, `sums` has all three arrays (learning/block_sums.py).
     noise_std: NonNegative = 0.0  # Of the Gaussian noise in each value of the mean (learning/noise.py).
     buffers: bytes = b""  # Below 32 bits: the sums of statistics and counters (learning/buffer_coding.py).
+    model_id: ModelId = DEFAULT_MODEL_ID
 
 
 class Accepted(Message, frozen=True):
@@ -413,25 +445,74 @@ class VersionCopy(Row, frozen=True):
     source_version: int
 
 
-class ModelTerms(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+class ModelTerms(Row, frozen=True, kw_only=True):
     """What a gateway must know about one model in a round. Every gateway gets it in every round."""
 
-    name: str = "default"
-    noise_std: float | None = None  # The setting `round.noise_std`.
+    model_id: int = DEFAULT_MODEL_ID
+    version: int = 0  # The newest, which is the base of an open round. That of model 0 is in the status.
+    is_due: bool = True  # Whether the round trains it.
     quorum: Count = 0  # Of a custom model. A batch's noise depends on its part of it.
-    hyperparameters: Hyperparameters | None = None
+    scoring_modulus: PositiveCount = 1  # A farm scores versions if this divides the CRC-32 of its id.
     # These three are those of `protocol.training.TrainingState`.
     best_version: int | None = None
     pinned_version: int | None = None
     rollback_version: int = 0
     copy: VersionCopy | None = None
-    scoring_modulus: PositiveCount = 1  # A farm scores versions if this divides the CRC-32 of its id.
+    noise_std: float | None = None  # The model's setting `noise_std`.
+    clip_norm: float | None = None  # If it differs from that of the status.
+    hyperparameters: Hyperparameters | None = None
 
 
 class RoundChanged(Message, frozen=True):
     status: RoundStatus
     precision_bits: PrecisionBits = 32  # Of the batches of `status.round_id`.
-    models: tuple[ModelTerms, ...] = ()  # Of `status.round_id`. A model with default terms may be omitted.
+    # Every unretired model. Empty if model 0 is the only one, and has default terms.
+    models: tuple[ModelTerms, ...] = ()
+    catalog_revision: int = 0  # `Catalog.revision`.
+
+    def get_models(self) -> dict[int, ModelTerms]:
+        """Return the terms by model id, with every `version` and `clip_norm` filled in."""
+        return {
+            terms.model_id: msgspec.structs.replace(
+                terms,
+                version=self.status.version if terms.model_id == DEFAULT_MODEL_ID else terms.version,
+                clip_norm=terms.clip_norm or self.status.clip_norm,
+            )
+            for terms in self.models or (ModelTerms(),)
+        }
+
+
+class FetchCatalog(Message, frozen=True):
+    """Fetch the specifications of the models. A gateway does so only when their revision has changed."""
+
+    min_revision: Counter
+
+
+class CatalogEntry(msgspec.Struct, frozen=True, kw_only=True):
+    """An unretired model. Only the last two fields ever change."""
+
+    model_id: ModelId
+    name: ModelName
+    trainer: str
+    layout: ModelLayout
+    tensors: tuple[Tensor, ...] = ()  # As in `Connected`.
+    label_kind: LabelKind
+    channel_names: tuple[str, ...] = ()  # Its trainer's. Empty for model 0.
+    is_selected: bool = True  # Whether the sender's farm trains it.
+    # Set while it serves the forecast of its kind. Each promotion, demotion and restore gives a higher one.
+    promotion_number: int | None = None
+
+
+class Catalog(Message, frozen=True):
+    revision: int  # 0 while model 0 has always been the only one. It never falls, not even in a restore.
+    models: tuple[CatalogEntry, ...]
+
+
+class StepRequest(Row, frozen=True):
+    """Asks for the step from `base_id` to the newest version, for the whole of another model."""
+
+    model_id: ModelId
+    base_id: Counter
 
 
 class FetchModel(Message, frozen=True):
@@ -448,6 +529,9 @@ class FetchModel(Message, frozen=True):
     hold_s: Annotated[float, Meta(ge=0, le=MAX_WATCH_TIMEOUT_S)] = 0.0
     accepts_chunks: bool = False  # Otherwise the reply has values instead of a `Step` with `block_count`.
     version: Counter | None = None  # The best or the pinned one, instead of the newest.
+    model_id: ModelId = DEFAULT_MODEL_ID  # The fields above are about this model.
+    # So that one held fetch per round serves all models.
+    other_models: Annotated[tuple[StepRequest, ...], Meta(max_length=MAX_MODEL_COUNT)] = ()
 
 
 class Step(Row, frozen=True):
@@ -461,6 +545,15 @@ class Step(Row, frozen=True):
     buffers: bytes = b""  # As `encode_buffers` returns them.
 
 
+class ModelStep(Row, frozen=True):
+    """The answer to a `StepRequest`: the newest version of the model is its `base_id` plus `steps`."""
+
+    model_id: int
+    version: int
+    version_id: int
+    steps: tuple[Step, ...]  # The parts of one step, for all blocks.
+
+
 class ModelBlocks(Message, frozen=True):
     version: int
     values: bytes  # float32 (k, block_size). Empty if the version is the request's base plus `steps`.
@@ -469,6 +562,8 @@ class ModelBlocks(Message, frozen=True):
     block_count: int = 0
     steps: tuple[Step, ...] = ()  # Oldest first.
     reached_id: int = 0  # With `accepts_chunks`: `steps` may end at this older version. 0 if they do not.
+    # Those of the request's that are exactly one step behind. The gateway fetches the rest separately.
+    other_models: tuple[ModelStep, ...] = ()
 
 
 class Rejected(Message, frozen=True):
@@ -486,4 +581,6 @@ class Retry(Message, frozen=True):
 
 Request = Connect | Declare | CheckIns | Batch | WatchRound | FetchModel
 BatchReply = Accepted | Refused | Expired
-Reply = Connected | Declared | Decisions | BatchReply | RoundChanged | ModelBlocks | Rejected | Retry
+Reply = (
+    Connected | Declared | Decisions | BatchReply | RoundChanged | ModelBlocks | Catalog | Rejected | Retry
+)

@@ -20,6 +20,19 @@ DITHERED_BITS: Final = (
 )
 SLICED_BITS: Final = 4
 DITHERED_STEP_BITS = 0.63
+PER_MODEL_SETTING_NAMES = frozenset(
+    {
+        "quorum",
+        "min_quorum",
+        "clip_norm",
+        "noise_std",
+        "rest_after_versions",
+        "force_rounds",
+        "hyperparameters",
+        "priority",
+        "training_period_s",
+    }
+)
 RoundDuration = Annotated[float, Meta(ge=0.001, le=MAX_QUANTITY)]  # The planner divides by it.
 
 
@@ -28,7 +41,10 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class RoundSettings(Settings, frozen=True, kw_only=True):
-    """Settings that the coordinator fixes for a round when it opens the round."""
+    """Settings that the coordinator fixes for a round when it opens the round.
+
+    Each model has its own values of `PER_MODEL_SETTING_NAMES`. The others are the same for all models.
+    """
 
     quorum: PositiveCount
     min_quorum: PositiveCount | None = None  # Default: `quorum`.
@@ -48,6 +64,8 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     rest_after_versions: PositiveCount = 6
     force_rounds: bool = False  # Train from the newest version in every period, whatever its validation.
     hyperparameters: Hyperparameters = msgspec.field(default_factory=dict)  # For a custom trainer.
+    priority: Annotated[int, Meta(ge=-100, le=100)] = 0  # The model with the highest gets scarce energy.
+    training_period_s: RoundDuration | None = None  # Between two versions of the model. Default: `period_s`.
 
     def __post_init__(self) -> None:
         if self.lowest_quorum > self.quorum:
@@ -102,7 +120,7 @@ class ModelLayout(msgspec.Struct, frozen=True):
 
 
 class ModelSettings(Settings, frozen=True, kw_only=True):
-    """The trainer and the model's size. They are fixed for the lifetime of a cluster."""
+    """The trainer and the model's size. They are fixed for the lifetime of the model."""
 
     trainer: str = "joulefed.learning.disease:create_trainer"
     parameter_count: Annotated[int, Meta(ge=1, le=MAX_PARAMETER_COUNT)] = 524288

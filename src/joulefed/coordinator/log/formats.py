@@ -28,12 +28,14 @@ from joulefed.protocol.messages import (
     Batch,
     GatewayHealth,
     GatewayProfile,
+    ModelDeclaration,
     Receipt,
     Row,
     Scores,
     SensorProfile,
     Step,
 )
+from joulefed.protocol.models import DEFAULT_MODEL_ID
 from joulefed.protocol.operator import RoundSummary
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.protocol.settings import ModelLayout, RoundSettings
@@ -76,6 +78,22 @@ class GatewayEntry(Row, frozen=True):
     health: GatewayHealth | None = None
     declared_at_s: float | None = None
     validation: Validation | None = None
+    models: tuple[ModelDeclaration, ...] = ()  # Besides model 0.
+
+    def find_model(self, model_id: int) -> ModelDeclaration | None:
+        if model_id == DEFAULT_MODEL_ID:
+            return ModelDeclaration(model_id, self.label_policy, validation=self.validation)
+        return next((item for item in self.models if item.model_id == model_id), None)
+
+    def can_train_model(self, model_id: int) -> bool:
+        """A job gets its labels from the gateway that serves it, whichever relayed the check-in."""
+        declaration = self.find_model(model_id)
+        if self.profile is None or declaration is None or declaration.fault is not None:
+            return False
+        if declaration.label_policy is None:
+            # Release 0.1.0 trains on true labels.
+            return model_id == DEFAULT_MODEL_ID and self.protocol_version > 1
+        return declaration.label_policy.has_labels
 
     @property
     def is_outdated(self) -> bool:
@@ -84,12 +102,9 @@ class GatewayEntry(Row, frozen=True):
 
     @property
     def can_serve_jobs(self) -> bool:
-        """A job gets its labels from the gateway that serves it, whichever relayed the check-in."""
-        if self.profile is None:
-            return False
-        if self.label_policy is None:
-            return self.protocol_version > 1  # Release 0.1.0 trains on true labels.
-        return self.label_policy.has_labels
+        return self.can_train_model(DEFAULT_MODEL_ID) or any(
+            self.can_train_model(item.model_id) for item in self.models
+        )
 
 
 class SensorEntry(Row, frozen=True):
@@ -107,6 +122,7 @@ class StoredBatch(Row, frozen=True):
     farm: int = -1  # Unknown in a log of release 0.1.0.
     serial: str = ""  # Of the sender's certificate; unknown until release 0.2.0.
     payload_index: int = -1  # Of `Payload.batches`.
+    model_id: int = DEFAULT_MODEL_ID
 
     def get_inline_batch(self) -> Batch | None:
         """Release 0.1.0 stored a staged batch with empty sums."""

@@ -5,16 +5,19 @@ Times that end in `at_s` are on the cluster clock (see `cluster_clock`).
 
 import math
 from collections.abc import Mapping
-from functools import cache
+from functools import cache, cached_property
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
+from joulefed.coordinator.log.catalog import ModelEntry, ModelState, ModelUse
 from joulefed.errors import JoulefedError
 from joulefed.planner.types import PartitionForecast, RoundSpec
 from joulefed.protocol.compatibility import decode_tolerantly
 from joulefed.protocol.membership import Membership
 from joulefed.protocol.messages import Cohort
+from joulefed.protocol.models import DEFAULT_MODEL_ID, DEFAULT_MODEL_NAME
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.protocol.training import TrainingState
@@ -61,8 +64,8 @@ def _get_version(stored_type: Any) -> int:
     return int(msgspec.structs.fields(stored_type)[0].default)
 
 
-class RoundEntry(Stored, frozen=True, kw_only=True):
-    """The value of `round`."""
+class RoundEntry(Stored, frozen=True, kw_only=True, dict=True):
+    """The value of `round`. `quorum`, `version`, `model`, `training` and `trained_at_s` are model 0's."""
 
     round_id: int
     phase: RoundPhase
@@ -83,6 +86,40 @@ class RoundEntry(Stored, frozen=True, kw_only=True):
     cleanup_round_id: int = 0  # Versions of earlier rounds may have plot and farm blocks.
     cohort: Cohort | None = None
     training: TrainingState = TrainingState()
+    trained_at_s: float = -math.inf
+    added_models: tuple[ModelState, ...] = ()
+
+    @cached_property
+    def models(self) -> Mapping[int, ModelState]:
+        """By model id, including the retired ones."""
+        first = ModelState(
+            model_id=DEFAULT_MODEL_ID,
+            version=self.version,
+            blob=self.model,
+            settings=self.settings,
+            quorum=self.quorum,
+            training=self.training,
+            trained_at_s=self.trained_at_s,
+        )
+        return {state.model_id: state for state in (first, *self.added_models)}
+
+    @cached_property
+    def due_models(self) -> Mapping[int, ModelState]:
+        return {model_id: state for model_id, state in self.models.items() if state.is_due}
+
+    def replace_models(self, *states: ModelState) -> "RoundEntry":
+        """Return this entry with `states` replaced or added."""
+        first, *added = {**self.models, **{state.model_id: state for state in states}}.values()
+        return replace(
+            self,
+            version=first.version,
+            model=first.blob,
+            settings=first.settings,
+            quorum=first.quorum,
+            training=first.training,
+            trained_at_s=first.trained_at_s,
+            added_models=tuple(added),
+        )
 
     @property
     def has_ended(self) -> bool:
@@ -119,8 +156,8 @@ class Exclusion(msgspec.Struct, frozen=True, array_like=True):
     end: LogMark | None = None
 
 
-class Control(Stored, frozen=True, kw_only=True):
-    """The value of `control`: what the operator has set."""
+class Control(Stored, frozen=True, kw_only=True, dict=True):
+    """The value of `control`, which the operator sets. `model`, `use` and `oldest_version` are model 0's."""
 
     partition_count: int
     model: ModelSettings
@@ -143,6 +180,38 @@ class Control(Stored, frozen=True, kw_only=True):
     former_farm_count: int = 0  # Before the last one.
     renewals: tuple[BlobRef, ...] = ()  # The gateways' renewed certificates.
     hold: tuple[int, float] | None = None  # The newest round's id, and the time, at the last `hold_round`.
+    use: ModelUse = ModelUse()
+    added_models: tuple[ModelEntry, ...] = ()
+    catalog_revision: int = 0
+
+    @cached_property
+    def models(self) -> Mapping[int, ModelEntry]:
+        """By model id, including the retired ones."""
+        first = ModelEntry(
+            model_id=DEFAULT_MODEL_ID,
+            name=DEFAULT_MODEL_NAME,
+            specification=self.model,
+            settings=self.settings,
+            use=self.use,
+            oldest_version=self.oldest_version,
+        )
+        return {model.model_id: model for model in (first, *self.added_models)}
+
+    @cached_property
+    def active_models(self) -> Mapping[int, ModelEntry]:
+        """The unretired ones. There is always one."""
+        return {model_id: model for model_id, model in self.models.items() if not model.is_retired}
+
+    def replace_models(self, *models: ModelEntry) -> "Control":
+        """Return this value with `models` replaced or added."""
+        first, *added = {**self.models, **{model.model_id: model for model in models}}.values()
+        return replace(
+            self,
+            settings=first.settings,
+            use=first.use,
+            oldest_version=first.oldest_version,
+            added_models=tuple(added),
+        )
 
 
 class CommandLog(Stored, frozen=True, kw_only=True):

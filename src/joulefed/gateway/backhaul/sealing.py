@@ -28,6 +28,7 @@ from joulefed.learning.series import Times
 from joulefed.learning.tensors import TensorTable
 from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.messages import Batch, Member, ModelTerms
+from joulefed.protocol.models import DEFAULT_MODEL_NAME
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.protocol.settings import PrecisionBits
 
@@ -134,8 +135,8 @@ class BatchSealer:
             # Noise would destroy a frozen layer or a constant table, which the tensor table may not mark.
             # Once a tensor has changed it always gets noise, so that no later batch shows whether it did.
             names = table.find_changed_names(ModelSlice(block_sums.blocks, block_sums.sums))
-            names |= ledger.trained_tensors.get(terms.model.name, frozenset())
-            ledger = replace(ledger, trained_tensors=ledger.trained_tensors | {terms.model.name: names})
+            names |= ledger.trained_tensors.get(DEFAULT_MODEL_NAME, frozenset())
+            ledger = replace(ledger, trained_tensors=ledger.trained_tensors | {DEFAULT_MODEL_NAME: names})
             is_trained = table.get_named_mask(block_sums.blocks, names)
         if not self._save_ledger(ledger):
             # A restart would repeat the stored balance, so spend only what a round refills.

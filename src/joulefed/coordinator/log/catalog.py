@@ -1,0 +1,58 @@
+"""What `control` and `round` store about each model."""
+
+import math
+
+import msgspec
+
+from joulefed.protocol.hyperparameters import Hyperparameters
+from joulefed.protocol.models import DEFAULT_LABEL_KIND, ModelRole, Trial
+from joulefed.protocol.settings import ModelSettings, RoundSettings
+from joulefed.protocol.training import TrainingState
+from joulefed.storage.refs import BlobRef
+
+
+class ModelUse(msgspec.Struct, frozen=True, kw_only=True):
+    """What the operator's commands change, besides the settings. The defaults are those of a new cluster."""
+
+    role: ModelRole = ModelRole.SERVING
+    trial: Trial | None = None  # Without one, every farm trains the model.
+    promotion_number: int = 0  # Of a serving model: the catalog's revision when it began to serve.
+    predecessor_id: int | None = None  # The model that served before it, and does again after a demotion.
+    needed_round_id: int = 0  # None of its unpruned versions needs a blob of an earlier round.
+
+
+class ModelEntry(msgspec.Struct, frozen=True, kw_only=True):
+    """A model in `control`."""
+
+    model_id: int
+    name: str
+    specification: ModelSettings
+    settings: RoundSettings
+    use: ModelUse = ModelUse()
+    oldest_version: int = 0  # Earlier ones are pruned, or never existed.
+    label_kind: str = DEFAULT_LABEL_KIND
+    # The rest is recorded only for an added model, whose trainer the replicas never import.
+    channel_names: tuple[str, ...] = ()
+    hyperparameter_defaults: Hyperparameters | None = None
+    first_version: int = 0  # After a restore, it is above every version that a gateway may have seen.
+    first_blob: BlobRef | None = None  # Of `first_version`, which no round has published.
+
+    @property
+    def is_retired(self) -> bool:
+        return self.use.role is ModelRole.RETIRED
+
+
+class ModelState(msgspec.Struct, frozen=True, kw_only=True):
+    """A model in `round`."""
+
+    model_id: int
+    version: int  # The newest.
+    blob: BlobRef
+    settings: RoundSettings  # As fixed for the round.
+    quorum: int = 0  # 0 unless the round trains the model.
+    training: TrainingState = TrainingState()
+    trained_at_s: float = -math.inf  # When the last round opened that published a version from updates.
+
+    @property
+    def is_due(self) -> bool:
+        return self.quorum > 0
