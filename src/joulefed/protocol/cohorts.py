@@ -34,6 +34,10 @@ def find_standby(cohort: Cohort, positions: ArrayLike) -> NDArray[np.bool_]:
     return np.asarray(_measure_distances(cohort, positions) >= cohort.fraction)
 
 
+def find_next_start(cohort: Cohort) -> float:
+    return (cohort.start + cohort.fraction) % 1.0
+
+
 def compute_join_leads(cohort: Cohort, positions: ArrayLike) -> NDArray[np.float64]:
     """Return how long before the deadline each standby gateway joins. The arc grows exponentially."""
     progress = 1 - np.log(_measure_distances(cohort, positions)) / math.log(cohort.fraction)

@@ -84,6 +84,29 @@ def test_called_gateway_takes_part_in_the_next_round_only(next_round_id, takes_p
     assert (driver.core.get_report_time() == 900.0) is takes_part
 
 
+@pytest.mark.parametrize(
+    ("next_distance", "is_called", "join_delay_s"), [(0.05, False, 0), (0.1**0.5, False, 120), (0.5, True, 0)]
+)
+def test_gateway_that_misses_the_announcement_expects_the_next_arc(next_distance, is_called, join_delay_s):
+    driver = CohortDriver(build_cohort(next_distance + 0.1))
+    driver.check_in(3.0)
+    driver.set_round(20.0, RoundPhase.PUBLISHED)
+    driver.exchange_report(200.0, 200.5, is_called=is_called)
+    opening_s = driver.core.view.next_round_at_s
+    decision = driver.check_in(opening_s, sensor_id="b")
+    assert decision.wait_s == pytest.approx(join_delay_s, abs=2.0)
+    assert driver.core.get_report_time() == pytest.approx(opening_s + join_delay_s, abs=0.01)
+
+    driver.cohort = build_cohort(0.05)
+    driver.set_round(opening_s + 11.0, RoundPhase.OPEN, 6, opens_at_s=opening_s)
+    assert [item.sensor_id for item in driver.take_report(opening_s + 11.0).check_ins] == ["b"]
+
+
+@pytest.mark.parametrize(("distance", "idle_s"), [(0.05, 0), (0.1**0.5, 110)])
+def test_link_is_idle_until_the_gateway_joins(distance, idle_s):
+    assert CohortDriver(build_cohort(distance)).core.get_idle_time(10.0) == pytest.approx(idle_s)
+
+
 def start_large_batches(sensor_ids):
     """Each offload takes 1 s of airtime and 4 s of the only core. The hold ends at 10 s."""
     driver = Driver()

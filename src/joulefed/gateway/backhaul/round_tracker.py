@@ -64,8 +64,7 @@ class RoundTracker:
         return self.terms if self._watched.status.round_id == round_id else None
 
     def get_idle_time(self) -> float:
-        """Return how long no round will need the backhaul: 0 while one is open."""
-        return max(self.get_time_to_next_round(), 0.0) if self.status.phase.has_ended else 0.0
+        return self.core.get_idle_time(self._clock.get_time())
 
     def get_time_to_opening(self) -> float:
         return self._view.opens_at_s - self._clock.get_time()

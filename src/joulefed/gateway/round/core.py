@@ -7,7 +7,8 @@ job. Check-ins, hand-overs, releases and losses collect until the terms ask for 
 repairs the plan. Without terms, as in a first round, every check-in is relayed at once.
 
 A gateway outside the round's cohort is on *standby* (protocol/cohorts.py). It collects the check-ins, and has
-its sensors poll at its time to join. Any report in an open round ends the standby.
+its sensors poll at its time to join. Any report in an open round ends the standby. A gateway that has
+not heard of a round that is due expects the cohort that follows the last one.
 
 A release frees the offer's charge on the battery, so a released offer must never run. Three rules ensure it:
 
@@ -102,6 +103,7 @@ class RoundCore:
         self._timeout_s = timeout_s
         self._position = cohorts.compute_farm_position(farm_id)
         self._called_round_id = -1
+        self._next_join_delay_s = 0.0  # From the next round's opening, if its cohort follows the last one.
         self._relay = CheckInRelay(self.view, timeout_s)
         self._plan = self._create_plan()
         self._updates = WaitingUpdates()
@@ -141,6 +143,7 @@ class RoundCore:
         self._plan = self._create_plan()
         if is_open:
             self._schedule_first_report(now_s)
+            self._next_join_delay_s = self._predict_next_join_delay()
             return
         delay_s = IDLE_REPORT_INTERVAL_S
         if was_on_standby:
@@ -172,6 +175,12 @@ class RoundCore:
     def is_taking_part(self, now_s: float) -> bool:
         """Return whether a round is open, and the gateway is not on standby."""
         return self._is_round_open(now_s) and not self._plan.is_on_standby
+
+    def get_idle_time(self, now_s: float) -> float:
+        """Return how long no round will need the backhaul."""
+        if self.view.status.phase.has_ended:
+            return max(self.view.next_round_at_s - now_s, 0.0)
+        return max(self._report_at_s - now_s, 0.0) if self._plan.is_on_standby else 0.0
 
     def is_job_known(self, sensor_id: str) -> bool:
         """Return whether the sensor's job in the open round came through this gateway."""
@@ -287,8 +296,7 @@ class RoundCore:
 
     def _schedule_first_report(self, now_s: float) -> None:
         status = self.view.status
-        # The coordinator knows the farm's position only if the gateway has declared its sensors.
-        may_stand_by = self.profile.sensor_count > 0 and status.round_id != self._called_round_id
+        may_stand_by = self._may_stand_by(status.round_id)
         if may_stand_by and status.cohort and cohorts.find_standby(status.cohort, self._position):
             self._plan.is_on_standby = True
             lead_s = cohorts.compute_join_leads(status.cohort, self._position).item()
@@ -296,6 +304,20 @@ class RoundCore:
         else:
             self._report_at_s = -math.inf
             self._report_by_s = now_s
+
+    def _may_stand_by(self, round_id: int) -> bool:
+        """The coordinator knows the farm's position only if the gateway has declared its sensors."""
+        return self.profile.sensor_count > 0 and round_id != self._called_round_id
+
+    def _predict_next_join_delay(self) -> float:
+        view = self.view
+        if view.status.cohort is None:
+            return 0.0
+        cohort = replace(view.status.cohort, start=cohorts.find_next_start(view.status.cohort))
+        if not cohorts.find_standby(cohort, self._position):
+            return 0.0
+        lead_s = cohorts.compute_join_leads(cohort, self._position).item()
+        return max(view.deadline_at_s - view.opens_at_s - lead_s, 0.0)
 
     def _is_round_open(self, now_s: float) -> bool:
         return self.view.is_open(self.view.status.round_id, now_s)
@@ -426,6 +448,8 @@ class RoundCore:
             )
         elif is_open and self._plan.is_on_standby:
             poll_at_s = self._report_at_s
+        elif not is_open and self._next_join_delay_s and self._may_stand_by(self.view.status.round_id + 1):
+            poll_at_s = self._report_at_s = self.view.next_round_at_s + self._next_join_delay_s
         if poll_at_s <= due_s:
             return self._queue_urgently(Exchange(report, now_s, due_s=due_s), now_s)
         exchange = Exchange(report, now_s, self.view.status)
