@@ -177,6 +177,35 @@ async def test_failover_of_a_long_held_request_does_not_ask_partition_0(connecte
     assert list_requests == []
 
 
+async def test_read_of_a_large_fleet_reconnects_only_with_a_write(connected):
+    client, owner, successor = connected
+    owner.reply = successor.reply = build_change(1)
+    owner.streams[0].send_notice(msgspec.msgpack.encode(OwnerNotice("a", 2, 1, reconnection_s=1000)))
+    await (await start_watch(client, 0))
+    watch = await start_watch(client, 1)
+    successor.streams[0].abort_connection()
+    await wait_until(lambda: "b" not in client._router._streams)
+    owner.streams[0].abort_connection()
+    await wait_until(lambda: client._reconnection_waits)
+    assert not watch.done()
+    await client.send_request(CHECK_INS)
+    assert await asyncio.wait_for(watch, TIMEOUT_S) == FINAL_REPLY  # From the third replica.
+
+
+async def test_return_of_the_cluster_does_not_ask_partition_0(connected, monkeypatch):
+    async def wait_past_interval(*_):
+        client._list_request_due_s = 0.0
+        owner.reply = successor.reply = FINAL_REPLY
+
+    client, owner, successor = connected
+    list_requests = []
+    monkeypatch.setattr(client, "_request_member_list", lambda: list_requests.append(None))
+    monkeypatch.setattr(gateway.Backoff, "wait_after_failure", wait_past_interval)
+    owner.streams[0].abort_connection()
+    assert await client.send_request(CHECK_INS) == FINAL_REPLY
+    assert list_requests == []
+
+
 async def test_gateway_of_a_closed_partition_gets_the_list_from_partition_0(tmp_path, monkeypatch):
     def send_membership(stream):
         stream.send_newer_membership(Membership(generation=9, partition_count=1, members=(Member(address),)))

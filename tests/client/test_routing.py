@@ -10,11 +10,12 @@ from joulefed.protocol.streams import OwnerNotice
 class Scenario:
     """A router in virtual time. Each replica of `reachable` answers a probe after `latency_s`."""
 
-    def __init__(self, reachable="abc", latency_s=0.01, handshake_s=0.0, names="abc"):
+    def __init__(self, reachable="abc", latency_s=0.01, handshake_s=0.0, names="abc", reconnection_s=0):
         self.router = Router(names, random.Random(1))
         self.reachable, self.latency_s, self.owner = reachable, latency_s, "a"
         self.now_s = 0.0
         self.handshake_s = handshake_s
+        self.reconnection_s = reconnection_s
         self._answers = []
         self._connected_at_s = {}
 
@@ -31,7 +32,9 @@ class Scenario:
         return exchange
 
     def send_notice(self, replica, status_revision=1, answers_probe=False):
-        notice = OwnerNotice(self.owner, int(1000 * self.now_s), status_revision, answers_probe)
+        notice = OwnerNotice(
+            self.owner, int(1000 * self.now_s), status_revision, answers_probe, self.reconnection_s
+        )
         self.router.record_notice(replica, notice, self.now_s)
 
     def advance_time(self, duration_s):
@@ -101,12 +104,48 @@ def test_closed_stream_moves_requests_to_the_open_one_without_a_handshake():
 
 @pytest.mark.parametrize("is_read", [False, True])
 def test_slow_takeover_makes_only_a_writer_connect_to_the_third_replica(is_read):
-    scenario = Scenario().connect()
+    scenario = Scenario(reconnection_s=5).connect()
+    scenario.advance_time(BACKUP_CHECK_INTERVAL_S)
     scenario.reachable = ""  # The successor answers a probe only when there is an owner again.
     scenario.router.record_close("a", scenario.now_s)
     scenario.send_request(**({"watched_version": 2} if is_read else {}))
     assert ((Probe, "c") in scenario.advance_time(8.0)) != is_read
     assert ((Probe, "c") in scenario.advance_time(5.0)) == is_read
+
+
+def test_backup_stream_of_a_large_fleet_follows_all_first_handshakes():
+    scenario = Scenario(reconnection_s=5).connect()
+    assert scenario.advance_time(9.0) == []
+    assert scenario.advance_time(22.0) == [(Probe, "b")]
+
+
+def cut_power(scenario):
+    """Leave the router with a standby as its primary, and no stream."""
+    scenario.advance_time(BACKUP_CHECK_INTERVAL_S)
+    for replica in "abca":
+        scenario.now_s += 1.0
+        scenario.router.record_close(replica, scenario.now_s)
+        scenario.router.record_failure(replica, scenario.now_s)
+    scenario._connected_at_s.clear()
+
+
+@pytest.mark.parametrize("reconnection_s", [0, 5])
+def test_queued_handshake_of_a_large_fleet_starts_no_other(reconnection_s):
+    scenario = Scenario(reconnection_s=reconnection_s).connect()
+    cut_power(scenario)
+    assert scenario.router.get_read_delay() == reconnection_s
+    scenario.handshake_s = 2.5
+    scenario.send_request()
+    assert (scenario.advance_time(2.6) == [(Probe, "b")]) == (reconnection_s > 0)
+    assert scenario.router.get_read_delay() == 0
+
+
+def test_gateway_that_returns_to_a_standby_soon_moves_to_the_owner():
+    scenario = Scenario().connect()
+    cut_power(scenario)
+    assert scenario.connect().router.primary == "b"
+    scenario.advance_time(6.0)
+    assert scenario.router.primary == "a"
 
 
 def test_requests_after_a_probe_do_not_postpone_the_failover():

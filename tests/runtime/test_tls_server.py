@@ -54,6 +54,7 @@ class Listener:
             loop, context = asyncio.get_running_loop(), create_server_context(self._files)
             loop.set_exception_handler(lambda _, details: errors.append(details.get("exception")))
             server = TlsAcceptor(context, self._create_protocol, handshake_timeout_s, DEFERRED_PROTOCOL)
+            self.acceptor = server
             await server.start_listening(HOST, 0)
             self.address = server.sockets[0].getsockname()
             await asyncio.wait_for(test(), TIMEOUT_S)
@@ -101,6 +102,20 @@ def test_other_handshake_overtakes_the_deferred_ones_which_all_follow(listener, 
                 await asyncio.sleep(0)
             assert len(select.select(deferred, [], [], 0)[0]) < 10
             await wait_until(lambda: len(select.select(deferred, [], [], 0)[0]) == len(deferred))
+
+    assert listener.run_test(connect_clients) == []
+
+
+@pytest.mark.parametrize("has_timeout", [False, True])
+def test_paused_handshakes_start_when_resumed_or_after_the_timeout(listener, has_timeout):
+    async def connect_clients():
+        listener.acceptor.pause_deferred_handshakes(0.2 if has_timeout else 1e3)
+        with listener.send_hello(DEFERRED_PROTOCOL) as deferred, listener.send_hello("http/1.1") as other:
+            await wait_until(lambda: select.select([other], [], [], 0)[0])
+            if not has_timeout:
+                assert select.select([deferred], [], [], 0)[0] == []
+                listener.acceptor.resume_deferred_handshakes()
+            await wait_until(lambda: select.select([deferred], [], [], 0)[0])
 
     assert listener.run_test(connect_clients) == []
 

@@ -4,6 +4,7 @@ import asyncio
 import math
 import random
 import time
+from contextlib import suppress
 from typing import overload
 
 from msgspec.structs import replace
@@ -34,6 +35,7 @@ RECONNECT_DELAY_S = 2.0
 CONNECT_DEFERRED_ERROR = "the cluster answers, but does not admit this gateway yet"
 HEADER_BYTES = 100  # Of the frame, the TLS record and the packet.
 TLS_RECORD_BYTES = 2**14  # Nothing of a large reply is readable before this much has arrived.
+_READ_TYPES = (messages.WatchRound, messages.FetchModel)
 
 
 class RequestRejectedError(JoulefedError):
@@ -65,6 +67,7 @@ class GatewayClient(AsyncClosable, StreamObserver):
         self._transport = transport or GatewayTransport(config.tls)
         self._transport.observer = self
         self._attempts: dict[asyncio.Timeout, str] = {}  # The replica of each, by what interrupts it.
+        self._reconnection_waits: set[asyncio.Timeout] = set()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at_s = math.inf
         self._gathering_until_s = -math.inf
@@ -104,20 +107,33 @@ class GatewayClient(AsyncClosable, StreamObserver):
         backoff = Backoff(BACKOFF_FRACTION, MAX_BACKOFF_S, BACKOFF_RESET_S)
         while (reply := await self._send_attempt(attempt)) is None or isinstance(reply, Retry):
             if reply is None:
-                due_s = time.monotonic() + LIST_REQUEST_INTERVAL_S
-                self._list_request_due_s = min(self._list_request_due_s, due_s)
-            is_overloaded = reply is not None and reply.cause is RetryCause.OVERLOADED
-            if reply is not None and not is_overloaded and isinstance(request, messages.Connect):
-                self.last_error = CONNECT_DEFERRED_ERROR
-            await backoff.wait_after_failure(reply.retry_after_s if reply else MIN_BACKOFF_S, is_overloaded)
+                await self._wait_for_reconnection(request, backoff)
+            else:
+                is_overloaded = reply.cause is RetryCause.OVERLOADED
+                if not is_overloaded and isinstance(request, messages.Connect):
+                    self.last_error = CONNECT_DEFERRED_ERROR
+                await backoff.wait_after_failure(reply.retry_after_s, is_overloaded)
             attempt = _add_report_age(request, time.monotonic() - started_at_s)
-            if time.monotonic() > self._list_request_due_s:
-                self._request_member_list()
         self._close_list_streams()
         self.last_error = None
         if isinstance(reply, messages.Rejected):
             raise RequestRejectedError(reply.code, reply.detail)
         return reply
+
+    async def _wait_for_reconnection(self, request: Request, backoff: Backoff) -> None:
+        """Wait after an attempt without a reply, but only until another request has reached the primary."""
+        self._list_request_due_s = min(self._list_request_due_s, time.monotonic() + LIST_REQUEST_INTERVAL_S)
+        # After the wait, the cluster may be back, and all gateways would ask it.
+        if time.monotonic() > self._list_request_due_s:
+            self._request_member_list()
+        read_delay_s = self._router.get_read_delay() if isinstance(request, _READ_TYPES) else 0.0
+        with suppress(TimeoutError):
+            async with asyncio.timeout(None) as interruption:
+                self._reconnection_waits.add(interruption)
+                try:
+                    await backoff.wait_after_failure(max(read_delay_s, MIN_BACKOFF_S), read_delay_s > 0)
+                finally:
+                    self._reconnection_waits.discard(interruption)
 
     def _request_member_list(self) -> None:
         """Ask partition 0: a restore may have lowered the partition count, and closed this farm's port."""
@@ -156,9 +172,13 @@ class GatewayClient(AsyncClosable, StreamObserver):
             self._router.record_data(self._replicas[url], time.monotonic())
 
     def record_notice(self, url: str, notice: OwnerNotice) -> None:
-        if url in self._replicas:
-            self._router.record_notice(self._replicas[url], notice, time.monotonic())
-            self._run_actions()
+        if url not in self._replicas:
+            return
+        self._router.record_notice(self._replicas[url], notice, time.monotonic())
+        self._run_actions()
+        if notice.answers_probe and self._replicas[url] == self._router.primary:
+            while self._reconnection_waits:
+                self._reconnection_waits.pop().reschedule(0)
 
     def record_renewal(self, certificate: bytes) -> None:
         if not self.renewals.full():
@@ -196,7 +216,7 @@ class GatewayClient(AsyncClosable, StreamObserver):
             if fits_stream(request, size_bytes)
             else POST_TIMEOUT_S + router.link.bound_transfer_time(size_bytes)
         )
-        is_read = isinstance(request, messages.WatchRound | messages.FetchModel)
+        is_read = isinstance(request, _READ_TYPES)
         reply, is_latency_sample = None, not is_read and exchange.due_at_s == sent_at_s
         try:
             async with asyncio.timeout(None) as interruption:

@@ -4,6 +4,9 @@ Requests go to the primary, which forwards them unless it is the owner. A stream
 open. The primary changes when it fails, when another replica announces that it has become the owner, or
 when the owner answers a probe on the second stream but not an earlier one on the primary's. A slow backhaul
 and a busy owner delay both probes, so neither causes a resend.
+
+A failure affects thousands of gateways at once. The notices state how long all their handshakes would take,
+and a handshake that no write needs waits for a random multiple of that time. Backup streams come last.
 """
 
 import math
@@ -19,8 +22,11 @@ from joulefed.protocol.streams import OwnerNotice
 IDLE_TIMEOUT_S = 14.0  # From a probe to the closing of a stream on which nothing has arrived since.
 HEALTHY_CHECK_INTERVAL_S = 900.0  # TCP keepalives test an open stream in between.
 NEXT_BACKUP_DELAY_S = 2.0  # Longer than most takeovers: thousands of handshakes would slow the survivors.
-READ_BACKUP_DELAY_S = 10.0  # Before a handshake, while no request needs the owner. Most gateways only read.
 BACKUP_CHECK_INTERVAL_S = 60.0  # With jitter, it also spreads the handshakes that follow a failure.
+OWNER_CHECK_DELAY_S = 4.0  # From hearing of a working owner to probing it.
+# Multiples of `OwnerNotice.reconnection_s`.
+READ_BACKUP_FACTOR = 2.0  # Before a third stream, while no request needs the owner.
+FIRST_BACKUP_FACTOR = 4.0  # Before the backup stream of a gateway that has just started.
 HANDSHAKE_BYTES = 1000  # At least this much is sent in each direction.
 
 
@@ -72,8 +78,10 @@ class Router:
     def __init__(self, ranking: Sequence[str], generator: random.Random) -> None:
         self.primary = self._owner = ranking[0]
         self.link = LinkEstimate()
+        self.reconnection_s = 0.0  # Of the last notice.
         self._ranking = ranking
         self._generator = generator
+        self._jitter_factor = generator.uniform(0.5, 1.5)
         self._streams: dict[str, _StreamState] = {}
         self._failed_at_s = dict.fromkeys(ranking, -math.inf)
         self._exchanges: list[Exchange] = []
@@ -114,6 +122,9 @@ class Router:
         if stream.notice is None:
             self.link.record_reply(HANDSHAKE_BYTES, now_s - stream.opened_at_s)
         stream.notice, stream.received_at_s = notice, now_s
+        self.reconnection_s = notice.reconnection_s
+        self._postpone_first_checks(now_s)
+        ends_outage = notice.answers_probe and -math.inf not in self._failed_at_s.values()
         if notice.answers_probe:
             stream.answered_at_s, self._failed_at_s[replica] = now_s, -math.inf
             self._schedule_check(replica, now_s, HEALTHY_CHECK_INTERVAL_S)
@@ -123,9 +134,9 @@ class Router:
         is_newest = all(notice.head_revision >= other.head_revision for other in self._list_notices())
         if not is_newest or notice.owner is None or notice.owner not in self._ranking:
             return
-        if notice.owner != self._owner:
+        if notice.owner != self._owner or ends_outage:
             self._owner = notice.owner
-            self._schedule_check(notice.owner, now_s, BACKUP_CHECK_INTERVAL_S / 15)
+            self._schedule_check(notice.owner, now_s, OWNER_CHECK_DELAY_S + self.reconnection_s)
         if notice.owner == replica:
             self._set_primary(replica, now_s)
 
@@ -140,6 +151,11 @@ class Router:
         self._postpone_checks(now_s)
         if replica == self.primary:
             self._set_primary(min(self._ranking, key=self._get_preference), now_s)
+
+    def get_read_delay(self) -> float:
+        """Return the mean time for which a failed read waits, so that the writers' handshakes come first."""
+        primary = self._streams.get(self.primary)
+        return 0.0 if primary and primary.notice else self.reconnection_s
 
     def choose_next_action(self, now_s: float) -> Probe | Close | SetTimer:
         """Return what the caller must do now. The action counts as done."""
@@ -219,10 +235,12 @@ class Router:
         if candidates:
             replica = min(candidates, key=self._get_preference)
             needs_handshake = primary.notice is not None and replica not in self._streams
-            if needs_handshake and all(exchange.is_read for exchange in self._exchanges):
-                probe_at_s += READ_BACKUP_DELAY_S
-            elif needs_handshake or not is_first:
+            if needs_handshake or not is_first:
                 probe_at_s += NEXT_BACKUP_DELAY_S
+            if primary.notice is None and replica not in self._streams:  # Its handshake may be queued.
+                probe_at_s += self._jitter_factor * self.reconnection_s
+            elif needs_handshake and all(exchange.is_read for exchange in self._exchanges):
+                probe_at_s += READ_BACKUP_FACTOR * self._jitter_factor * self.reconnection_s
             yield probe_at_s, Probe(replica)
 
     def _get_preference(self, replica: str) -> tuple[float, bool, float]:
@@ -272,6 +290,11 @@ class Router:
         for replica, check_at_s in self._check_at_s.items():
             if check_at_s <= now_s:
                 self._schedule_check(replica, now_s)
+
+    def _postpone_first_checks(self, now_s: float) -> None:
+        for replica, check_at_s in self._check_at_s.items():
+            if check_at_s == -math.inf:
+                self._schedule_check(replica, now_s, FIRST_BACKUP_FACTOR * self.reconnection_s)
 
     def _schedule_check(
         self, replica: str, now_s: float, mean_delay_s: float = BACKUP_CHECK_INTERVAL_S

@@ -26,6 +26,8 @@ class OwnerNotice(msgspec.Struct, frozen=True, array_like=True):
     head_revision: int
     status_revision: int  # `RoundStatus.revision` in the same view.
     answers_probe: bool = False  # The owner itself has responded to a probe on this stream.
+    # How long the owner needs for one handshake with each of its gateways. Those that can wait use this time.
+    reconnection_s: int = 0
 
 
 class ForwardedRequest(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -47,6 +47,7 @@ class TlsAcceptor:
         self._deferred_name = deferred_protocol.encode()
         self._deferred_handshakes: deque[Callable[[], None]] = deque()
         self._loop = asyncio.get_running_loop()
+        self._resumption: asyncio.TimerHandle | None = None  # Set while the deferred handshakes are paused.
 
     async def start_listening(self, host: str, port: int) -> None:
         server = await start_tcp_server(asyncio.Protocol, host, port, start_serving=False)
@@ -62,6 +63,16 @@ class TlsAcceptor:
         while self.sockets:
             with self.sockets.pop() as listener:
                 self._loop.remove_reader(listener.fileno())
+
+    def pause_deferred_handshakes(self, timeout_s: float) -> None:
+        """Start none until `resume_deferred_handshakes` is called, or for `timeout_s`."""
+        self._resumption = self._loop.call_later(timeout_s, self.resume_deferred_handshakes)
+
+    def resume_deferred_handshakes(self) -> None:
+        if self._resumption is not None:
+            self._resumption.cancel()
+            self._resumption = None
+            self._start_deferred_handshakes(time.monotonic())
 
     def serve_socket(self, connection: socket.socket) -> None:
         """Take ownership of `connection`, and start its handshake."""
@@ -101,7 +112,7 @@ class TlsAcceptor:
             start_handshake()
             return
         self._deferred_handshakes.append(start_handshake)
-        if len(self._deferred_handshakes) == 1:
+        if len(self._deferred_handshakes) == 1 and self._resumption is None:
             self._loop.call_soon(self._start_deferred_handshakes, time.monotonic())
 
     def _start_deferred_handshakes(self, scheduled_at_s: float) -> None:

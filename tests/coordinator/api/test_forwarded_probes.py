@@ -21,6 +21,7 @@ async def test_probe_that_a_starting_owner_has_dropped_is_sent_again(monkeypatch
     monkeypatch.setattr(forwarding, "_PeerStream", open_stream)
     monkeypatch.setattr(forwarding, "create_client_context", mock.Mock())
     worker, gateway, is_owner_ready = mock.Mock(owner=None, index=0), mock.Mock(), False
+    worker.process_workers = worker.membership.members = [None]
     worker.tracker = mock.Mock(view=MemoryLog().view, failing_since_s=float("inf"))
     worker.config.failover_timeout_s = 1.0
     forwarding.Forwarder(worker, mock.Mock()).handle_probe(gateway)

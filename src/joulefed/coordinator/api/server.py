@@ -41,6 +41,8 @@ from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.tls import VERIFY_NO_CHECK_TIME, create_server_context, has_expired
 
 EXPIRED_STREAM_TIMEOUT_S = 60.0
+# A starting worker could only refuse a gateway, which would then repeat the handshake with another replica.
+MAX_HANDSHAKE_PAUSE_S = 5.0
 MAX_JSON_BYTES = 2**20
 STREAM_ROLES = {STREAM_PROTOCOL_NAME: Role.GATEWAY, PEER_PROTOCOL_NAME: Role.REPLICA}  # By ALPN protocol.
 
@@ -80,14 +82,16 @@ class Server:
         host, port = config.bind_host, config.address.get_worker_port(partition)
         context = create_server_context(config.tls, [*STREAM_ROLES, "http/1.1"])
         context.verify_flags |= VERIFY_NO_CHECK_TIME
-        acceptor = TlsAcceptor(context, create_protocol, HANDSHAKE_TIMEOUT_S, STREAM_PROTOCOL_NAME)
+        self._acceptor = TlsAcceptor(context, create_protocol, HANDSHAKE_TIMEOUT_S, STREAM_PROTOCOL_NAME)
+        self._acceptor.pause_deferred_handshakes(MAX_HANDSHAKE_PAUSE_S)
         with translate_errors(OSError, f"cannot listen on {host}:{port}", JoulefedError):
-            await acceptor.start_listening(host, port)
+            await self._acceptor.start_listening(host, port)
 
     async def serve_clients(self, worker: Worker) -> None:
         """Answer gateways and operators, and follow revocations and ownership, until cancelled."""
         service, self._membership = GatewayService(worker, self._renewals.have_same_key), worker.membership
         self._apis = (GatewayApi(service, self._pacer), OperatorApi(worker, self._gateway_generations))
+        self._acceptor.resume_deferred_handshakes()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._renewals.send_renewals(worker.tracker, worker.blobs.read_blob))
             tasks.create_task(service.gap_detector.monitor_clock())

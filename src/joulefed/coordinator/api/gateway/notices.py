@@ -23,6 +23,7 @@ from joulefed.protocol.streams import OwnerNotice
 # owners' own pushes then come first, or each gateway would probe for its overdue status.
 STATUS_DELAY_S = 0.001
 STATUS_INTERVAL_S = 0.002
+CONNECTION_CPU_S = 0.0015  # A handshake and the first requests (journal/reconnection-storms.md).
 
 
 class Subscriber(Protocol):
@@ -85,7 +86,12 @@ class Notifier:
     def _build_notice(self, answers_probe: bool = False) -> OwnerNotice:
         view, index = self._worker.tracker.view, self._worker.index
         head_revision = view.revisions.get(get_head_key(index), 0)
-        return OwnerNotice(view.heads[index].owner, head_revision, view.status_revision, answers_probe)
+        head = view.heads[index]
+        partitions_per_owner = max(
+            len(self._worker.process_workers) / len(self._worker.membership.members), 1
+        )
+        reconnection_s = int(CONNECTION_CPU_S * head.gateway_count * partitions_per_owner)
+        return OwnerNotice(head.owner, head_revision, view.status_revision, answers_probe, reconnection_s)
 
 
 def _send_notice(notice: OwnerNotice, streams: Iterable[Subscriber]) -> None:
