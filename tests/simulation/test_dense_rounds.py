@@ -89,6 +89,19 @@ def test_gateways_send_one_large_batch_from_the_first_round_on(precision_bits):
         assert result.batch_count <= 1.2 * result.batch_sender_count
 
 
+def test_sensors_without_an_upload_get_offers_and_share_one_batch():
+    """As MQTT sensors do, they all have the same airtime and cost."""
+    sensors = "sensor = {raw_bytes = 0, train_j = 100, dropout_probability = 0}"
+    fleet = "fleet = {farm_sizes = [133, 133, 133], wake_window_s = 7.5}"
+    simulation = Simulation(build_world(DENSE, sensors, fleet))
+    first = simulation.run_round()
+    for _ in range(2):
+        result = simulation.run_round()
+        assert result.first_reply_job_count > result.quorum / 2
+        assert result.publish_delay_s < 1.2 * first.publish_delay_s
+        assert result.batch_count <= 4
+
+
 def test_plan_spreads_large_batches_over_the_replicas_link():
     """Together, the batches take 15 s of the link."""
     fleet = "fleet = {farm_count = 60, sensor_count = 8000}"

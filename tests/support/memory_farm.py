@@ -18,8 +18,8 @@ LOCAL_PROFILE = replace(SENSOR_PROFILE, train_j=2.5, raw_bytes=10**8, idle_power
 
 
 def allow_offers_with_siblings(monkeypatch):
-    """Make offers in every farm, as release 0.3.0 did. The ledger and the gateways must still handle them."""
-    monkeypatch.setattr(GatewayTable, "count_siblings", lambda _, gateways: 0 * gateways)
+    """Make offers also where the failure of their holder could cost the round."""
+    monkeypatch.setattr(GatewayTable, "count_siblings", lambda table: 0 * table.farm)
 
 
 class MemoryFarm:

@@ -105,14 +105,8 @@ class Selector:
         rows, job_rows = match_keys(sensors, jobs["sensor"])
         overwrite_records(decisions, rows, jobs.take(job_rows))
         holders = senders[ledger.gateways.takes_offers[senders]]
-        # A silent holder may have handed over any offer, so its sibling could serve none of those sensors.
-        has_sibling = ledger.gateways.count_siblings(holders) > 0
-        if not has_sibling.all() and state.arrivals.known_count:
-            plan = _add_offers(snapshot, admission, plan, holders[~has_sibling])
-        if len(held := ledger.find_held_offers(holders[has_sibling])):
-            plan = plan._replace(
-                cancelled=np.append(plan.cancelled, held[ledger.charges.resolver[held] >= 0])
-            )
+        if len(holders) and state.arrivals.known_count:
+            plan = _add_offers(snapshot, admission, plan, holders)
         if snapshot.terms and len(holds := snapshot.terms.build_holds(senders)):
             state.contacts.table.hold_until_s[holds["gateway"]] = holds["hold_until_s"]
             plan = plan._replace(holds=holds)
@@ -273,6 +267,13 @@ def _add_offers(snapshot: Snapshot, admission: Admission, plan: Plan, holders: I
     offers, cancelled = plan.offers, held
     if terms is None:
         return plan._replace(cancelled=cancelled)
+    is_unsafe = terms.offers.is_unsafe_holder
+    is_recalled = is_unsafe[state.ledger.jobs.holder[held]]
+    recalled = held[is_recalled]
+    cancelled = held = held[~is_recalled]
+    holders = holders[~is_unsafe[holders]]  # Without terms, the others relay each check-in at once.
+    if not len(holders):
+        return plan._replace(cancelled=recalled)
     has_quota = terms.forecast.target.quota > snapshot.added_update_count
     if terms.forecast.is_reachable and has_quota:
         queues = admission.queues.copy(admission.queues.free_slot_counts)  # Most offers never run.
@@ -290,6 +291,7 @@ def _add_offers(snapshot: Snapshot, admission: Admission, plan: Plan, holders: I
     records = terms.build_terms(holders, now_s)
     records["finish_by_s"] *= has_quota
     state.contacts.table.write_records(holders, records)
+    cancelled = np.append(cancelled, recalled)
     return plan._replace(offers=_label_jobs(state, offers, now_s), cancelled=cancelled, terms=records)
 
 

@@ -145,7 +145,7 @@ async def test_holder_is_told_to_release_offloads_above_the_lowered_capacity_of_
     assert kept_count <= capacity and (kept_count == 3) == (capacity == 3)
 
 
-def test_offers_are_cancelled_when_a_sibling_joins(log):
+def test_offers_are_cancelled_when_a_sibling_joins_that_could_not_replace_them(log):
     assert len(send_report(log, 1).offers) == 3
     log.connect_gateway(SENDERS["sibling"])
     reply = send_report(log, 2)

@@ -96,10 +96,22 @@ class Progress:
         """Return the updates that each new job is expected to yield by its predicted end."""
         return np.where(is_local, LOCAL_ON_TIME_PROBABILITY * self.local_rate, self.offload_rate)
 
+    def find_blocked_sensors(self) -> Indexes:
+        """Return the sensors whose offer binds them to a holder that is down, although a sibling is up."""
+        ledger = self._state.ledger
+        farms = ledger.gateways.farm + 1
+        is_blocking = ~self.is_live & (np.bincount(farms, self.is_live)[farms] > 0)
+        if not is_blocking.any():
+            return farms[:0]
+        sensors = ledger.find_held_offers(is_blocking.nonzero()[0])
+        return sensors[~ledger.find_obsolete_offers(sensors)]
+
     def count_open_slots(self) -> Indexes:
-        """Return each gateway's slots that are free or only held by an offer."""
+        """Return each gateway's slots that are free, or only held by an offer that can still be released."""
         table, jobs = self._state.ledger.gateways, self._state.ledger.jobs
         is_offered = (jobs.phase == JobPhase.OFFERED.value) & (jobs.mode == Mode.OFFLOAD.value)
+        sensors = self.find_blocked_sensors()
+        is_offered[sensors] = False
         offer_counts = np.bincount(jobs.gateway.compress(is_offered), minlength=table.row_count)
         return np.asarray((table.capacity - table.job_count + offer_counts).clip(0))
 

@@ -11,6 +11,8 @@ if TYPE_CHECKING:
     from joulefed.planner.ledger.ledger import Balances, Ledger
 
 MIN_GOODPUT_BPS = 1e-3  # A slower link counts as no link, which keeps every quotient finite.
+# Offloads rank by airtime times priority scale, so those without an upload, as over MQTT, would all tie.
+MIN_AIRTIME_S = 1e-3
 
 
 class Costs(NamedTuple):
@@ -51,4 +53,4 @@ def compute_costs(ledger: "Ledger", balances: "Balances", is_live: Mask) -> Cost
         is_local = ledger.jobs.mode[sensors[rows], None] == Mode.LOCAL.value
         local_j[rows] = np.where(is_offered & is_local, local_j[rows], np.inf)
         offload_j[rows] = np.where(is_offered & ~is_local, offload_j[rows], np.inf)
-    return Costs(gateways, offload_bytes, offload_j, raw_s, local_j, 2.0 * slice_s)
+    return Costs(gateways, offload_bytes, offload_j, np.maximum(raw_s, MIN_AIRTIME_S), local_j, 2.0 * slice_s)

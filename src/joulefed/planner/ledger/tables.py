@@ -53,11 +53,11 @@ class GatewayTable(Table):
         counts: Indexes = np.maximum(self.capacity - self.job_count, 0)
         return counts
 
-    def count_siblings(self, gateways: Indexes) -> Indexes:
-        """Return how many other gateways can serve jobs in the farm of each of `gateways`."""
+    def count_siblings(self) -> Indexes:
+        """Return how many other gateways can serve jobs in each gateway's farm."""
         is_enabled = ~self.is_disabled
         farm_counts = np.bincount(self.farm + 1, is_enabled).astype(np.int64)
-        counts: Indexes = farm_counts[self.farm[gateways] + 1] - is_enabled[gateways]
+        counts: Indexes = farm_counts[self.farm + 1] - is_enabled
         return counts
 
 

@@ -39,6 +39,8 @@ class Candidates:
         balances = ledger.get_balances(np.concatenate((arrived, missing, copies)), now_s)
         state.predictor.predict_balances(balances, slice(len(arrived), self.known_count), now_s)
         ledger.merge_mqtt_reports(balances)
+        if len(blocked := progress.find_blocked_sensors()):
+            balances.goodput_bps[np.isin(balances.sensors, blocked)] = 0.0
         self.options = options = Options(state, balances, now_s)
         options.priority_scales[self.known_count :] *= 1 + TIE_BREAK_FRACTION * random.random(copy_count)
 

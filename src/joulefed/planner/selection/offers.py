@@ -15,6 +15,7 @@ from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.selection.admission import Admission
 from joulefed.planner.selection.forecast import Forecast
 from joulefed.planner.selection.options import Options, select_slots
+from joulefed.planner.selection.siblings import find_unsafe_holders
 from joulefed.planner.types import OFFER_DTYPE, Indexes, Mask, Records
 from joulefed.protocol.outcomes import Mode
 
@@ -53,6 +54,7 @@ class OfferPlanner:
         )
         rows = (can_offload | can_train)[: candidates.known_count].nonzero()[0]
         self._qualified = sensors = options.sensors[rows]
+        self.is_unsafe_holder = find_unsafe_holders(forecast, sensors)  # By gateway.
         # By mode and sensor: the expected cost of a job that qualifies for an offer.
         self._costs_j = np.full((len(Mode), state.sensors.row_count), np.inf, np.float32)
         self._costs_j[OFFLOAD][sensors] = np.where(

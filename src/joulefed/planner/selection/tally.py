@@ -300,6 +300,7 @@ class Tally:
         jobs, is_counted = state.ledger.jobs, is_healthy & will_poll & options.is_feasible[: len(will_poll)]
         is_void = (jobs.update_slots != 0) & (jobs.phase == JobPhase.NONE.value)
         is_void[np.append(missing, options.sensors[: len(is_counted)][is_counted])] = False
+        is_void[progress.find_blocked_sensors()] = True
         room_counts = limit - self.farm_job_counts
         room_counts -= np.bincount(state.ledger.sensors.farm[is_void], minlength=len(counts))
         capped_counts = np.minimum(counts, room_counts.clip(0))
