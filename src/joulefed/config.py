@@ -11,7 +11,14 @@ from msgspec import Meta
 
 from joulefed.errors import InputError, translate_errors
 from joulefed.protocol.fields import Name, Positive
-from joulefed.protocol.membership import MAX_REPLICA_COUNT, Member, Membership, PartitionCount
+from joulefed.protocol.membership import (
+    MAX_REPLICA_COUNT,
+    Group,
+    Member,
+    Membership,
+    PartitionCount,
+    check_groups,
+)
 from joulefed.protocol.membership import ReplicaAddress as ReplicaAddress
 from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
 from joulefed.runtime.addresses import choose_bind_host
@@ -42,11 +49,17 @@ class ClientConfig(Settings, frozen=True, kw_only=True):
     partition_count: PartitionCount
     replicas: Annotated[tuple[ReplicaAddress, ...], Meta(min_length=1)]
     tls: TlsFiles
+    groups: tuple[Group, ...] | None = None  # With these, `replicas` lists only the voters.
 
     @property
     def seed_membership(self) -> Membership:
         """Generation 0, which holds until the cluster's replicas or partitions change."""
-        return Membership(partition_count=self.partition_count, members=tuple(map(Member, self.replicas)))
+        members = tuple(map(Member, self.replicas))
+        return Membership(partition_count=self.partition_count, members=members, groups=self.groups or ())
+
+    @property
+    def all_replicas(self) -> list[ReplicaAddress]:
+        return [member.address for member in self.seed_membership.all_members]
 
 
 class AnyConfig(ClientConfig, frozen=True, forbid_unknown_fields=False):
@@ -76,15 +89,20 @@ class ReplicaConfig(ClientConfig, frozen=True, kw_only=True):
         names = [replica.name for replica in self.replicas]
         if len(names) > MAX_REPLICA_COUNT or len(set(names)) != len(names):
             raise ValueError(f"replicas must list 1 to {MAX_REPLICA_COUNT} distinct names, not {names}")
-        if self.name not in names:
-            raise ValueError(f"name={self.name!r} is not one of replicas={names}")
+        if self.groups:
+            check_groups(self.groups, self.replicas, self.partition_count)
+        all_names = [replica.name for replica in self.all_replicas]
+        if self.name not in all_names:
+            raise ValueError(f"name={self.name!r} is not one of replicas={all_names}")
 
     @property
     def address(self) -> ReplicaAddress:
-        return next(replica for replica in self.replicas if replica.name == self.name)
+        lists = (self.replicas, *(group.replicas for group in self.groups or ()))
+        return next(replica for replicas in lists for replica in replicas if replica.name == self.name)
 
     @property
     def peers(self) -> list[ReplicaAddress]:
+        """The other voters."""
         return [replica for replica in self.replicas if replica.name != self.name]
 
     @property
@@ -93,10 +111,20 @@ class ReplicaConfig(ClientConfig, frozen=True, kw_only=True):
 
 
 class ConfigKind(msgspec.Struct):
-    """The keys that distinguish configuration files. A client's file has neither."""
+    """The keys that distinguish configuration files. A client's file has none."""
 
     name: str | None = None  # Set for a replica.
     gateway_id: str | None = None
+    farm_id: str = ""
+
+
+def get_seed_fields(membership: Membership) -> dict[str, Any]:
+    """Return the fields of a `ClientConfig` that has the replicas and the partitions of `membership`."""
+    return {
+        "partition_count": membership.partition_count,
+        "replicas": tuple(member.address for member in membership.members),
+        "groups": membership.groups or None,
+    }
 
 
 def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:

@@ -87,7 +87,10 @@ class MembershipCache:
         self.stored_generation = self.membership.generation
 
     def _build_file(self, membership: Membership) -> _CacheFile:
-        full_digest = blake3(msgspec.json.encode(membership, order="deterministic")).hexdigest()
+        fields = msgspec.to_builtins(membership, order="deterministic")
+        if not membership.groups:  # The digest then equals that of release 0.4.0.
+            del fields["groups"]
+        full_digest = blake3(msgspec.json.encode(fields)).hexdigest()
         return _CacheFile(membership, self._compute_digest(membership), full_digest)
 
     def _compute_digest(self, membership: Membership) -> str:
@@ -100,6 +103,9 @@ class MembershipCache:
 def apply_cached_membership(config: ConfigT) -> ConfigT:
     """Return `config` with the newest known replicas and partition count instead of its seeds."""
     membership = MembershipCache(config).membership
-    own_addresses = (config.address,) if isinstance(config, ReplicaConfig) else ()
+    own_addresses = []
+    if isinstance(config, ReplicaConfig) and not membership.is_storage_only(config.name):
+        own_addresses.append(config.address)
     replicas = tuple({item.name: item for item in (*membership.addresses, *own_addresses)}.values())
-    return replace(config, replicas=replicas, partition_count=membership.partition_count)
+    groups = membership.groups or None
+    return replace(config, replicas=replicas, groups=groups, partition_count=membership.partition_count)

@@ -48,6 +48,7 @@ class RequestRejectedError(JoulefedError):
 def rank_worker_urls(membership: Membership, farm_id: str) -> dict[str, str]:
     """Return the URL of the farm's worker on each replica, by name, the preferred owner's first."""
     partition = compute_partition(farm_id, membership.partition_count)
+    membership = membership.select_partition(partition)
     urls = {replica.name: replica.get_worker_url(partition) for replica in membership.addresses}
     ranking = rank_replicas(membership.owner_names, partition, membership.partition_count)
     return {name: urls[name] for name in ranking} | urls

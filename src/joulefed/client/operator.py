@@ -139,9 +139,8 @@ class OperatorClient(AsyncClosable):
         timeout_s = FIRST_ATTEMPT_TIMEOUT_S
         partition = parameters.partition if isinstance(parameters, operator.BlobQuery) else 0
         while True:
-            for replica in sorted(
-                self.membership.addresses, key=lambda item: item.name != self._preferred_name
-            ):
+            addresses = self.membership.select_partition(partition).addresses
+            for replica in sorted(addresses, key=lambda item: item.name != self._preferred_name):
                 url, started_at_s = replica.get_worker_url(partition), time.monotonic()
                 if started_at_s >= deadline_s and replica.name in attempts.causes:
                     continue
@@ -268,8 +267,8 @@ class OperatorClient(AsyncClosable):
                 Parameters(),
                 FIRST_ATTEMPT_TIMEOUT_S,
             )
-            for address in self.membership.addresses
             for partition in range(self.membership.partition_count)
+            for address in self.membership.select_partition(partition).addresses
         )
         return dict(
             sorted(

@@ -1,6 +1,8 @@
 """The state of each replica, from its supervisor and its workers."""
 
 import asyncio
+from collections import Counter
+from collections.abc import Iterable, Sequence
 
 import aiohttp
 import msgspec
@@ -33,10 +35,10 @@ async def inspect_replicas(session: aiohttp.ClientSession, cache: MembershipCach
     while True:
         membership = cache.membership
         replicas = await asyncio.gather(
-            *(_inspect_replica(session, item, cache) for item in membership.members)
+            *(_inspect_replica(session, item, cache) for item in membership.all_members)
         )
         if cache.membership is membership:
-            return mark_lost_majority(replicas)
+            return mark_lost_majority([_add_group(replica, membership) for replica in replicas])
 
 
 async def list_lagging_replicas(session: aiohttp.ClientSession, membership: Membership) -> list[str]:
@@ -79,7 +81,7 @@ async def _inspect_replica(
     except (UnavailableError, msgspec.DecodeError) as error:
         return ReplicaStatus(address.name, False, "unreachable", str(error), (), member.state)
     cache.adopt_membership(gate.membership)
-    results = await fetch_worker_health(session, address, cache.membership.partition_count)
+    results = await fetch_worker_health(session, address, cache.membership.list_partitions(address.name))
     errors = [error for error in (gate.disk_error, gate.etcd_error) if error]
     errors += [str(result) for result in results if not isinstance(result, Health)]
     owned = tuple(result.partition for result in results if isinstance(result, Health) and result.is_owner)
@@ -88,24 +90,48 @@ async def _inspect_replica(
     )
 
 
+def _add_group(replica: ReplicaStatus, membership: Membership) -> ReplicaStatus:
+    group = next((item.name for item in membership.groups if replica.name in item.replica_names), None)
+    return replace(replica, group=group, is_voter=not membership.is_storage_only(replica.name))
+
+
+def describe_lost_groups(replicas: Sequence[ReplicaStatus]) -> dict[str, str]:
+    """Return a description of each group that has no majority of ready replicas, by its name."""
+    sizes = Counter(item.group for item in replicas if item.group)
+    ready_counts = Counter(item.group for item in replicas if item.is_ready)
+    return {
+        name: f"{name} has lost its majority: {ready_counts[name]} of its {size} replicas are ready, "
+        "so its farms take no part in rounds"
+        for name, size in sizes.items()
+        if 2 * ready_counts[name] <= size
+    }
+
+
 def mark_lost_majority(replicas: list[ReplicaStatus]) -> list[ReplicaStatus]:
     """Give the state `no_majority` to each of `replicas` that runs, but cannot serve without the others."""
-    voters = [item for item in replicas if item.member_state is not MemberState.REGISTERED]
+    voters = [item for item in replicas if item.is_voter and item.member_state is not MemberState.REGISTERED]
     running_count, required_count = sum(item.state == "serving" for item in voters), len(voters) // 2 + 1
-    detail = f"the majority is lost: {running_count} of {len(voters)} replicas run, and {required_count} must"
-    return [
-        replace(item, state="no_majority", detail=detail)
-        if item.state == "serving" and not item.is_ready and running_count < required_count
-        else item
-        for item in replicas
-    ]
+    subject = "replicas with etcd" if any(item.group for item in replicas) else "replicas"
+    detail = (
+        f"the majority is lost: {running_count} of {len(voters)} {subject} run, and {required_count} must"
+    )
+    lost_groups = describe_lost_groups(replicas)
+
+    def mark_replica(item: ReplicaStatus) -> ReplicaStatus:
+        if item.state == "serving" and not item.is_ready and running_count < required_count:
+            return replace(item, state="no_majority", detail=detail)
+        if item.is_ready and item.group in lost_groups:
+            return replace(item, state="no_majority", detail=lost_groups[item.group])
+        return item
+
+    return list(map(mark_replica, replicas))
 
 
 async def fetch_worker_health(
-    session: aiohttp.ClientSession, address: ReplicaAddress, partition_count: int
+    session: aiohttp.ClientSession, address: ReplicaAddress, partitions: Iterable[int]
 ) -> list[Health | BaseException]:
     """Return each worker's health, or the error if it has not caught up or is unreachable."""
-    urls = map(address.get_worker_url, range(partition_count))
+    urls = map(address.get_worker_url, partitions)
     return await asyncio.gather(
         *(call_endpoint(session, url, HEALTH, Parameters(), TIMEOUT_S) for url in urls),
         return_exceptions=True,

@@ -48,7 +48,9 @@ async def run_workers(
         access, metadata = AccessControl(), open_metadata_store(config)
         members = MemberFollower(config, metadata, access.set_revoked_serials)
         await retry_until_available(members.read_membership)
-        config = replace(config, partition_count=members.get_membership().partition_count)
+        membership = members.get_membership()
+        config = replace(config, partition_count=membership.partition_count, groups=membership.groups or None)
+        await members.raise_group_epoch(partitions)
         blobs = {
             partition: ReplicatedBlobStore(config, partition, session, members.get_membership)
             for partition in partitions
@@ -57,6 +59,9 @@ async def run_workers(
         servers = {partition: Server(access, pacer) for partition in partitions}
         for partition, server in servers.items():
             await server.start_listening(config, partition, blobs[partition].get_routes())
+        if partitions[0] == membership.list_partitions(config.name)[0] != 0:
+            # On any replica, gateways ask the port of partition 0 for the time and for the member list.
+            await servers[partitions[0]].start_listening(config, 0, [])
         polling = asyncio.create_task(members.poll_membership())
         expiry = asyncio.create_task(poll_floors(metadata, blobs))
         await asyncio.gather(*(store.catch_up(is_disk_complete) for store in blobs.values()))
@@ -87,7 +92,8 @@ async def run_workers(
 
 def _list_peers(membership: Membership, own_name: str, partition: int) -> list[tuple[str, int]]:
     """Return the workers of `partition` on the two replicas that follow this one, so that one may fail."""
-    others = [address for address in membership.addresses if address.name != own_name]
+    addresses = membership.select_partition(partition).addresses
+    others = [address for address in addresses if address.name != own_name]
     others.sort(key=lambda address: (address.name < own_name, address.name))
     return [(address.host, address.get_worker_port(partition)) for address in others[:2]]
 

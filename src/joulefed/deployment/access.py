@@ -179,13 +179,10 @@ async def _fetch_renewed_serials(authority: Authority, client: OperatorClient) -
 
 async def _complete_restore(authority: Authority, client: OperatorClient) -> None:
     view = await RemoteLog(client).read_view()
+    member_names = {member.name for member in view.membership.all_members} if view.membership else set()
     for identity in map(get_identity, authority.list_certificates()):
         # After `restore --alone`, that includes a replica of which the survivor has never heard.
-        if (
-            identity.role is Role.REPLICA
-            and view.membership
-            and not view.membership.find_member(identity.name)
-        ):
+        if identity.role is Role.REPLICA and member_names and identity.name not in member_names:
             authority.record_revocation(identity.serial)
     if view.membership and (authority.directory.parent / SPECIFICATION_FILE_NAME).exists():
         Deployment(authority.directory.parent).record_membership(view.membership)

@@ -15,9 +15,11 @@ from msgspec.structs import replace
 from joulefed.config import (
     AnyConfig,
     ClientConfig,
+    ConfigKind,
     ReplicaAddress,
     ReplicaConfig,
     convert_fields,
+    get_seed_fields,
     load_config,
     save_config,
 )
@@ -32,6 +34,7 @@ from joulefed.deployment.specification import ClusterSpecification
 from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import GatewayConfig
 from joulefed.membership_cache import MembershipCache
+from joulefed.protocol.codec import select_farm_members
 from joulefed.protocol.identity import Role
 from joulefed.protocol.membership import Membership, MemberState
 from joulefed.runtime.filenames import encode_file_name
@@ -81,7 +84,7 @@ class Deployment:
         Authority.create(directory / "authority")
         save_config(directory / SPECIFICATION_FILE_NAME, specification)
         deployment = cls(directory)
-        for address in specification.replicas:
+        for address in specification.all_replicas:
             deployment._write_replica_bundle(address)
         deployment.write_client_bundle(Role.OPERATOR, OPERATOR_NAME)
         monitoring_path = deployment.write_client_bundle(Role.READ_ONLY, MONITORING_NAME)
@@ -125,7 +128,9 @@ class Deployment:
                 name, farm_id = config.gateway_id, config.farm_id
                 self.authority.issue_certificate(path.parent, Role.GATEWAY, name, farm_id=farm_id)
             if needs_certificate or not path.exists():
-                MembershipCache(config).adopt_membership(membership)
+                MembershipCache(config).adopt_membership(
+                    membership and select_farm_members(membership, config.farm_id)
+                )
             save_config(path, config)
             write_systemd_unit(path.parent, Role.GATEWAY)
             bundles.append(GatewayBundle(config.farm_id, config.gateway_id, path, needs_certificate))
@@ -142,7 +147,7 @@ class Deployment:
 
     def renew_certificates(self, within_days: int, validity_days: int) -> list[Path]:
         """Renew each unrevoked bundle that expires within `within_days`. Only a gateway keeps its key."""
-        hosts = {replica.name: replica.host for replica in self.specification.replicas}
+        hosts = {replica.name: replica.host for replica in self.specification.all_replicas}
         threshold = datetime.now(UTC) + timedelta(days=within_days)
         patterns = ("replicas/*", "clients/*", "gateways/*/*")
         bundle_directories = sorted(path for pattern in patterns for path in self.directory.glob(pattern))
@@ -175,26 +180,24 @@ class Deployment:
 
     def record_membership(self, membership: Membership) -> None:
         """Make the bundles here, and those written later, work with the cluster's current replicas."""
-        replicas = tuple(member.address for member in membership.members)
-        self.specification = replace(
-            self.specification, replicas=replicas, partition_count=membership.partition_count
-        )
+        seed_fields = get_seed_fields(membership)
+        self.specification = replace(self.specification, **seed_fields)
         # The file gains no setting, so that the release that created it can still read it.
         path = self.directory / SPECIFICATION_FILE_NAME
         with translate_errors(OSError, path):
             fields = msgspec.toml.decode(path.read_text("utf-8-sig"))
-        fields |= {"replicas": replicas, "partition_count": membership.partition_count}
+        fields |= {name: value for name, value in seed_fields.items() if value is not None}
         write_output_file(path, msgspec.toml.encode(fields))
-        for pattern in ("replicas/*/replica.toml", "clients/*/client.toml", "gateways/*/*/gateway.toml"):
+        for pattern in ("replicas/*/replica.toml", "clients/*/client.toml"):
             for path in self.directory.glob(pattern):
-                cache = MembershipCache(load_config(path, AnyConfig))
-                # There may be thousands of gateways, and each learns the list from any replica that it knows.
-                if (
-                    path.stem != "gateway"
-                    or cache.membership.select_names(MemberState.REGISTERED)
-                    or set(replicas).isdisjoint(cache.membership.addresses)
-                ):
-                    cache.adopt_membership(membership)
+                MembershipCache(load_config(path, AnyConfig)).adopt_membership(membership)
+        addresses = {member.address for member in membership.all_members}
+        for path in self.directory.glob("gateways/*/*/gateway.toml"):
+            cache = MembershipCache(load_config(path, AnyConfig))
+            known = cache.membership
+            # There may be thousands of gateways, and each learns the list from any replica that it knows.
+            if known.select_names(MemberState.REGISTERED) or addresses.isdisjoint(known.addresses):
+                cache.adopt_membership(select_farm_members(membership, load_config(path, ConfigKind).farm_id))
         update_prometheus_targets(self.get_client_config_path(MONITORING_NAME).parent, membership)
 
     def write_added_replica_bundle(self, address: ReplicaAddress, membership: Membership) -> None:
@@ -253,18 +256,15 @@ class Deployment:
             fields = msgspec.structs.asdict(load_config(path, GatewayConfig))
         else:
             model = replace(self.specification.model, initial_weights=None, tensor_kinds=None)
-            fields = self._get_client_fields(directory) | {
+            fields = get_seed_fields(select_farm_members(self.specification.membership, row["farm_id"])) | {
+                "tls": get_tls_files(directory),
                 "data_directory": directory / "data",
                 "model": model,
             }
         return path, convert_fields({**fields, **row}, GatewayConfig)
 
     def _get_client_fields(self, bundle_directory: Path) -> dict[str, Any]:
-        return {
-            "partition_count": self.specification.partition_count,
-            "replicas": self.specification.replicas,
-            "tls": get_tls_files(bundle_directory),
-        }
+        return get_seed_fields(self.specification.membership) | {"tls": get_tls_files(bundle_directory)}
 
     def _has_unrevoked_certificate(self, bundle_directory: Path) -> bool:
         path = get_tls_files(bundle_directory).certificate

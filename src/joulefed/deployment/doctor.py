@@ -164,7 +164,7 @@ def _check_key_permissions(key: Path) -> Finding:
 
 
 async def _check_replicas(config: ClientConfig, removed_names: set[str]) -> list[Finding]:
-    replicas = [replica for replica in config.replicas if replica.name not in removed_names]
+    replicas = [replica for replica in config.all_replicas if replica.name not in removed_names]
     async with GateClient(config.tls) as gates:
         results = await asyncio.gather(*(_check_replica(gates, config, item) for item in replicas))
     findings = [finding for result in results for finding in result]
@@ -258,7 +258,7 @@ def _check_ports(config: ReplicaConfig) -> Finding:
 
 
 def _check_listen_host(config: ReplicaConfig) -> Iterator[Finding]:
-    remote_hosts = [replica.host for replica in config.replicas if not is_loopback_literal(replica.host)]
+    remote_hosts = [replica.host for replica in config.all_replicas if not is_loopback_literal(replica.host)]
     if remote_hosts and resolves_to_loopback(config.bind_host):
         detail = f"{config.bind_host} is a loopback address, but the cluster has the host {remote_hosts[0]}"
         fix = "set listen_host to an address that other machines reach, unless a proxy forwards to it"
@@ -266,6 +266,8 @@ def _check_listen_host(config: ReplicaConfig) -> Iterator[Finding]:
 
 
 def _check_metadata_store(config: ReplicaConfig) -> Iterator[Finding]:
+    if config.seed_membership.is_storage_only(config.name):
+        return
     if config.peers:
         yield asyncio.run(_check_etcd(config))
     if not list_data_files(config.data_directory):

@@ -9,7 +9,7 @@ from joulefed.coordinator.state.growth import choose_grown_count
 from joulefed.deployment.findings import Finding, Severity
 from joulefed.deployment.specification import SENSORS_PER_PARTITION, choose_partition_count
 from joulefed.errors import InputError, JoulefedError, UnavailableError
-from joulefed.protocol.membership import MAX_PARTITION_COUNT, Membership, ReplicaAddress
+from joulefed.protocol.membership import MAX_PARTITION_COUNT, Membership, MemberState, ReplicaAddress
 
 CONNECT_TIMEOUT_S = 5.0
 MAX_UNFORCED_FACTOR = 10  # With an extra zero, any count that needs growth exceeds it.
@@ -18,7 +18,7 @@ MAX_UNFORCED_FACTOR = 10  # With an extra zero, any count that needs growth exce
 def choose_target_count(membership: Membership, sensor_count: int) -> int:
     """Return the partition count that `cluster init` would choose, if a split is needed and can reach it."""
     count = choose_grown_count(membership, choose_partition_count(sensor_count))
-    balanced_count = choose_partition_count(sensor_count, len(membership.members))
+    balanced_count = choose_partition_count(sensor_count, len(membership.all_members))
     if count > membership.partition_count and balanced_count % membership.partition_count == 0:
         return choose_grown_count(membership, balanced_count)
     return count
@@ -40,7 +40,8 @@ async def grow_cluster(
             f"to {count}, which cannot be undone: if that number is right, pass --force"
         )
     if count > membership.partition_count:
-        await asyncio.gather(*(_check_new_ports(client, address, count) for address in membership.addresses))
+        members = [item for item in membership.all_members if item.state is not MemberState.REGISTERED]
+        await asyncio.gather(*(_check_new_ports(client, member.address, count) for member in members))
         report_progress(
             f"raising the partition count from {membership.partition_count} to {count} between two rounds"
         )

@@ -11,13 +11,15 @@ from pathlib import Path
 from typing import Any, Self
 from uuid import uuid4
 
-from joulefed.config import ClientConfig, ReplicaAddress, ReplicaConfig, save_config
+from joulefed.config import ClientConfig, ReplicaAddress, ReplicaConfig, get_seed_fields, save_config
 from joulefed.deployment.certificates import Authority
+from joulefed.deployment.placement import place_replicas
 from joulefed.deployment.ports import reserve_ports
 from joulefed.errors import InputError, JoulefedError
 from joulefed.membership_cache import MembershipCache
+from joulefed.protocol.codec import select_farm_members
 from joulefed.protocol.identity import Role
-from joulefed.protocol.membership import MAX_REPLICA_COUNT
+from joulefed.protocol.membership import MAX_MACHINE_COUNT
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.supervisor.bootstrap import bootstrap_replica
 from joulefed.supervisor.directory_lock import lock_data_directory
@@ -30,7 +32,7 @@ KILL_TIMEOUT_S = 60.0
 class LocalCluster:
     """Replicas named `replica-1` and so on. The constructor bootstraps them, and `start` runs them.
 
-    `hosts`, `ports` (each replica's first), `command_prefixes`, `environments` (added variables) and
+    `hosts`, `ports` (each replica's first), `zones`, `command_prefixes`, `environments` (added variables) and
     `replica_overrides` (fields of ReplicaConfig) are keyed by replica name. `start_replica` reads the
     attributes `command_prefixes`, `environments` and `replica_configs`, so they may change between starts.
     """
@@ -45,13 +47,14 @@ class LocalCluster:
         model: ModelSettings | None = None,
         hosts: Mapping[str, str] | None = None,
         ports: Mapping[str, int] | None = None,
+        zones: Mapping[str, str] | None = None,
         command_prefixes: Mapping[str, Sequence[str]] | None = None,
         environments: Mapping[str, Mapping[str, str]] | None = None,
         replica_overrides: Mapping[str, Mapping[str, Any]] | None = None,
         **common_overrides: Any,
     ) -> None:
-        if not 1 <= replica_count <= MAX_REPLICA_COUNT:
-            raise InputError(f"replica_count={replica_count} must be 1 to {MAX_REPLICA_COUNT}")
+        if not 1 <= replica_count <= MAX_MACHINE_COUNT:
+            raise InputError(f"replica_count={replica_count} must be 1 to {MAX_MACHINE_COUNT}")
         self.directory = directory = directory.absolute()
         if (directory / "authority").exists():
             raise InputError(f"directory={directory} already contains a cluster")
@@ -59,14 +62,14 @@ class LocalCluster:
         self.environments = dict(environments or {})
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.authority = Authority.create(directory / "authority")
-        self._partition_count = partition_count
         self._reservations = contextlib.ExitStack()
         names = [f"replica-{number}" for number in range(1, replica_count + 1)]
         hosts, ports = hosts or {}, ports or {}
-        self._addresses = tuple(
+        addresses = [
             ReplicaAddress(name, hosts.get(name, LOOPBACK_HOST), ports.get(name) or self._reserve_ports())
             for name in names
-        )
+        ]
+        self.seed_membership = place_replicas(addresses, partition_count, zones)
         self.client_config = self.issue_client_config(Role.OPERATOR, "operator")
         self.client_config_path = directory / "client.toml"
         save_config(self.client_config_path, self.client_config)
@@ -78,7 +81,7 @@ class LocalCluster:
         overrides = replica_overrides or {}
         self.replica_configs = {
             address.name: self._create_replica_config(address, {**fields, **overrides.get(address.name, {})})
-            for address in self._addresses
+            for address in addresses
         }
         with ThreadPoolExecutor() as executor:
             list(executor.map(bootstrap_replica, self.replica_configs.values()))
@@ -99,7 +102,10 @@ class LocalCluster:
     def issue_client_config(self, role: Role, name: str, farm_id: str = "") -> ClientConfig:
         output_directory = self.directory / "clients" / uuid4().hex
         tls = self.authority.issue_certificate(output_directory, role, name, farm_id=farm_id)
-        return ClientConfig(partition_count=self._partition_count, replicas=self._addresses, tls=tls)
+        membership = self.seed_membership
+        if farm_id:
+            membership = select_farm_members(membership, farm_id)
+        return ClientConfig(**get_seed_fields(membership), tls=tls)
 
     def issue_gateway_config(self, farm_id: str, gateway_id: str) -> ClientConfig:
         return self.issue_client_config(Role.GATEWAY, gateway_id, farm_id)
@@ -173,9 +179,8 @@ class LocalCluster:
         directory = self.directory / address.name
         config = ReplicaConfig(
             name=address.name,
-            partition_count=self._partition_count,
             tls=self.authority.issue_certificate(directory, Role.REPLICA, address.name, host=address.host),
-            **{"data_directory": directory / "data", "replicas": self._addresses, **fields},
+            **{"data_directory": directory / "data", **get_seed_fields(self.seed_membership), **fields},
         )
         save_config(self.get_config_path(address.name), config)
         return config

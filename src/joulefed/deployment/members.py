@@ -15,9 +15,15 @@ from joulefed.deployment.fleet_checks import MAX_SILENCE_S, list_gateways
 from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.identity import Role
-from joulefed.protocol.membership import Membership, MemberState, ReplicaAddress, count_required_witnesses
+from joulefed.protocol.membership import (
+    Membership,
+    MemberState,
+    ReplicaAddress,
+    count_required_witnesses,
+)
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 from joulefed.protocol.operator import Fleet, GatewayLoad, ReplicaStatus
+from joulefed.supervisor.members.steps import require_no_groups
 
 POLL_INTERVAL_S = 0.3
 GATEWAY_TIMEOUT_S = 60.0
@@ -37,6 +43,7 @@ STEP_DESCRIPTIONS = {
 async def add_replica(deployment: Deployment, client: OperatorClient, address: ReplicaAddress) -> str:
     """Register `address`, write its bundle, and return its name. An empty `address.name` selects one."""
     await client.get_status(include_replicas=False)  # Brings the client's member list up to date.
+    require_no_groups(client.membership)
     revoked_serials = deployment.authority.list_revoked_serials()
     identities = map(get_identity, deployment.authority.list_certificates())
     revoked_names = {
@@ -74,6 +81,7 @@ async def remove_replica(
 ) -> None:
     """Return once the cluster has removed `name` and refuses its certificates."""
     replicas = {replica.name: replica for replica in await client.get_replicas()}
+    require_no_groups(client.membership)
     # A gateway that knows only a dead replica is stranded already.
     if name in replicas and replicas[name].is_ready:
         remaining_names = {item.name for item in replicas.values() if item.is_ready} - {name}

@@ -58,6 +58,6 @@ def _list_targets(membership: Membership) -> list[dict[str, object]]:
             "targets": [member.address.get_worker_url(partition).removeprefix("https://")],
             "labels": {"replica": member.name, "partition": str(partition)},
         }
-        for member in membership.members
-        for partition in range(membership.partition_count)
+        for member in membership.all_members
+        for partition in membership.list_partitions(member.name)
     ]

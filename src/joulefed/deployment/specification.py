@@ -3,21 +3,28 @@
 import ipaddress
 import math
 import re
+from collections.abc import Sequence
 from urllib.parse import urlsplit
 
 from joulefed.config import ReplicaAddress
-from joulefed.errors import translate_errors
+from joulefed.deployment.placement import GROUP_SIZE, count_groups
+from joulefed.errors import InputError, translate_errors
 from joulefed.protocol.membership import (
     MAX_PARTITION_COUNT,
     REPLICA_NAME_PATTERN,
+    Group,
+    Member,
+    Membership,
     PartitionCount,
     check_addresses,
+    check_groups,
 )
 from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
 
 DEFAULT_PORT = 7400
 MIN_SHARED_VALUE_COUNT = 10**8  # In all sensors' updates: about 0.3 s of one owner's CPU.
 SENSORS_PER_PARTITION = 170_000  # A million get 6: one per worker process of three 2-core replicas.
+MIN_PARTITIONS_PER_REPLICA = 2  # In groups. Partition 0 then adds at most a sixth to a voter's writes.
 MAX_ADDRESS_LENGTH = 324  # Of NAME=HOST:PORT.
 LOCATION_PATTERN = re.compile(r"(\[[0-9A-Fa-f:.]{2,45}\]|[A-Za-z0-9_.-]{1,253})(:[0-9]{1,5})?")
 DNS_NAME_PATTERN = re.compile(r"(?=.{1,253}$)([a-z0-9][a-z0-9_-]{0,62}\.)*[a-z][a-z0-9_-]{0,62}")
@@ -25,13 +32,25 @@ DNS_NAME_PATTERN = re.compile(r"(?=.{1,253}$)([a-z0-9][a-z0-9_-]{0,62}\.)*[a-z][
 
 class ClusterSpecification(Settings, frozen=True, kw_only=True):
     partition_count: PartitionCount
-    replicas: tuple[ReplicaAddress, ...]
+    replicas: tuple[ReplicaAddress, ...]  # With `groups`, only the voters.
     round: RoundSettings
     model: ModelSettings
+    groups: tuple[Group, ...] | None = None
+    zones: dict[str, str] | None = None  # By replica name.
 
     def __post_init__(self) -> None:
         check_cluster_policy(self.round)
         check_addresses(self.replicas, self.partition_count)
+        check_groups(self.groups or (), self.replicas, self.partition_count)
+
+    @property
+    def membership(self) -> Membership:
+        members = tuple(map(Member, self.replicas))
+        return Membership(partition_count=self.partition_count, members=members, groups=self.groups or ())
+
+    @property
+    def all_replicas(self) -> list[ReplicaAddress]:
+        return [member.address for member in self.membership.all_members]
 
 
 def choose_partition_count(sensor_count: int, replica_count: int = 3, dense_parameter_count: int = 0) -> int:
@@ -40,6 +59,10 @@ def choose_partition_count(sensor_count: int, replica_count: int = 3, dense_para
     One process decodes a partition's batches, so a dense model gets several (journal/dense-coding.md).
     """
     count = math.ceil(sensor_count / SENSORS_PER_PARTITION)
+    grouped_count = GROUP_SIZE * count_groups(replica_count)
+    if grouped_count:  # Each replica of a group owns the same number.
+        owned_count = max(math.ceil(count / grouped_count), MIN_PARTITIONS_PER_REPLICA)
+        return grouped_count * min(owned_count, MAX_PARTITION_COUNT // grouped_count)
     if sensor_count * dense_parameter_count >= MIN_SHARED_VALUE_COUNT:
         count = max(count, min(replica_count, 3))
     if replica_count > 3 and count > 1:
@@ -50,6 +73,23 @@ def choose_partition_count(sensor_count: int, replica_count: int = 3, dense_para
 def choose_batch_interval(sensor_count: int) -> float:
     """Return the gateways' batch interval. A longer one saves a large fleet's CPU (journal/batching.md)."""
     return min(max(sensor_count / 1_000_000, 0.25), 1.0)
+
+
+def parse_replicas(texts: Sequence[str]) -> tuple[list[ReplicaAddress], dict[str, str]]:
+    """Parse each `[NAME=]HOST[:PORT][@ZONE]`. Return the addresses, and the zones by replica name."""
+    addresses = []
+    zones = {}
+    for number, text in enumerate(texts, start=1):
+        location, has_zone, zone = text.partition("@")
+        address = parse_replica_address(location, f"replica-{number}")
+        addresses.append(address)
+        if has_zone:
+            if not re.match(REPLICA_NAME_PATTERN, zone):
+                raise InputError(
+                    f"the zone of {address.name} must have 1 to 64 letters, digits, hyphens and underscores"
+                )
+            zones[address.name] = zone
+    return addresses, zones
 
 
 def parse_replica_address(text: str, default_name: str) -> ReplicaAddress:

@@ -8,6 +8,7 @@ import msgspec
 from blake3 import blake3
 
 from joulefed.protocol.compatibility import convert_tolerantly, omit_trailing_defaults
+from joulefed.protocol.membership import Membership
 from joulefed.protocol.messages import Batch, Reply, Request
 
 _encoder = msgspec.msgpack.Encoder()
@@ -38,6 +39,11 @@ def compute_batch_digest(batch: Batch) -> bytes:
 def compute_partition(farm_id: str, partition_count: int) -> int:
     """Return the index of the partition that stores `farm_id`."""
     return int.from_bytes(blake3(farm_id.encode()).digest(8), "little") % partition_count
+
+
+def select_farm_members(membership: Membership, farm_id: str) -> Membership:
+    """Return the list for the gateways of `farm_id`. It has no groups, so every release can use it."""
+    return membership.select_partition(compute_partition(farm_id, membership.partition_count))
 
 
 def rank_replicas(replica_names: Sequence[str], partition: int, partition_count: int) -> list[str]:

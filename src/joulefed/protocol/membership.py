@@ -7,10 +7,16 @@ the list with it. Meanwhile the replicas copy the earlier blobs to a majority of
 
 Every step is a new generation. Generation 0 is never stored: it is the list in the configuration files of a
 cluster that has not changed.
+
+The members run etcd, and are therefore also called the *voters*. They store partition 0, with the models, and
+every partition that no *group* lists. A large cluster has groups of three replicas, of which few are voters.
+`select_partition` gives each partition a list of its own replicas, so that the rules for majorities, owners
+and routing are the same with and without groups. A cluster with groups also stores generation 0.
 """
 
 from collections.abc import Collection, Sequence
 from enum import StrEnum
+from functools import lru_cache
 from itertools import combinations
 from typing import Annotated, Self
 
@@ -21,7 +27,8 @@ from msgspec.structs import replace
 from joulefed.protocol.fields import Counter, Name
 from joulefed.protocol.settings import Settings
 
-MAX_REPLICA_COUNT = 7
+MAX_REPLICA_COUNT = 7  # Of the voters, and of one group.
+MAX_MACHINE_COUNT = 30
 MAX_PARTITION_COUNT = 64
 MAX_PORT = 65535
 REPLICA_NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z"
@@ -75,6 +82,18 @@ class Member(msgspec.Struct, frozen=True):
         return self.address.name
 
 
+class Group(Settings, frozen=True):
+    """The replicas that store and own `partitions`."""
+
+    name: Name
+    replicas: Annotated[tuple[ReplicaAddress, ...], Meta(min_length=1, max_length=MAX_REPLICA_COUNT)]
+    partitions: tuple[Annotated[int, Meta(ge=1, lt=MAX_PARTITION_COUNT)], ...]
+
+    @property
+    def replica_names(self) -> frozenset[str]:
+        return frozenset(address.name for address in self.replicas)
+
+
 class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
     """The value of the metadata key `members`: where the replicas are, and how many partitions they have."""
 
@@ -84,6 +103,14 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
     removed_names: frozenset[Name] = frozenset()  # A name is never used again.
     certificates: frozenset[tuple[Name, Name]] = frozenset()  # (name, serial), from the requests for removal.
     revision_offset: Counter = 0  # The last revision of the SQLite store from which etcd was filled.
+    groups: tuple[Group, ...] = ()
+
+    @property
+    def all_members(self) -> tuple[Member, ...]:
+        """The replicas of the groups, in their order, and the voters."""
+        members = {address.name: Member(address) for group in self.groups for address in group.replicas}
+        members.update((member.name, member) for member in self.members)
+        return tuple(members.values())
 
     @property
     def addresses(self) -> tuple[ReplicaAddress, ...]:
@@ -123,22 +150,80 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
     def find_member(self, name: str | None) -> Member | None:
         return next((member for member in self.members if member.name == name), None)
 
+    def find_group(self, partition: int) -> Group | None:
+        """Return None if the voters store `partition`."""
+        return next((group for group in self.groups if partition in group.partitions), None)
+
+    def select_partition(self, partition: int) -> "Membership":
+        """Return the list whose members are the replicas of `partition`, and which has no groups."""
+        return _select_group(self, self.find_group(partition)) if self.groups else self
+
+    def list_partitions(self, name: str) -> list[int]:
+        """Return the partitions for which the replica `name` runs a worker."""
+        return [
+            partition
+            for partition in range(self.partition_count)
+            if not self.groups or self.select_partition(partition).find_member(name)
+        ]
+
+    def list_colocated_partitions(self, partition: int) -> list[int]:
+        """Return the partitions that have the same group as `partition`, which is one of them."""
+        group = self.find_group(partition)
+        return [index for index in range(self.partition_count) if self.find_group(index) is group]
+
+    def is_storage_only(self, name: str) -> bool:
+        """Return whether `name` belongs to a group, and runs no etcd member."""
+        return self.find_member(name) is None and any(name in group.replica_names for group in self.groups)
+
     def has_storage_majority(self, names: Collection[str]) -> bool:
         return all(is_majority(names, storage_list) for storage_list in self.storage_lists)
 
     def count_tolerated_failures(self, ready_names: Collection[str]) -> int:
         """Return how many more of `ready_names` can fail. It is negative if they are no majority."""
-        lists = (*self.storage_lists, frozenset(address.name for address in self.addresses))  # And etcd's.
+        etcd_names = frozenset(address.name for address in self.addresses)
+        lists = (*self.storage_lists, etcd_names, *(group.replica_names for group in self.groups))
         return min(len(names.intersection(ready_names)) - len(names) // 2 - 1 for names in lists)
+
+    def build_split(self, partition_count: int) -> Self:
+        """Return the next list, in which each new partition has the group of the one that had its farms."""
+        groups = []
+        for group in self.groups:
+            partitions = (
+                index for index in range(partition_count) if index % self.partition_count in group.partitions
+            )
+            groups.append(replace(group, partitions=tuple(partitions)))
+        return self.build_successor(partition_count=partition_count, groups=tuple(groups))
 
     def build_successor(self, **changes: object) -> Self:
         return replace(self, generation=self.generation + 1, **changes)
 
 
-def check_addresses(replicas: Sequence[ReplicaAddress], partition_count: int) -> None:
+@lru_cache(maxsize=2 * MAX_MACHINE_COUNT)
+def _select_group(membership: Membership, group: Group | None) -> Membership:
+    members = membership.members if group is None else tuple(map(Member, group.replicas))
+    return replace(membership, members=members, groups=())
+
+
+def check_groups(groups: Sequence[Group], voters: Sequence[ReplicaAddress], partition_count: int) -> None:
+    """Raise ValueError unless each partition has at most one of `groups`, and each name one address."""
+    partitions = [partition for group in groups for partition in group.partitions]
+    if len(set(partitions)) < len(partitions) or max(partitions, default=0) >= partition_count:
+        raise ValueError(f"groups must list distinct partitions below partition_count={partition_count}")
+    if len({group.name for group in groups}) < len(groups):
+        raise ValueError("two groups have the same name")
+    for group in groups:
+        if len(group.replica_names) < len(group.replicas):
+            raise ValueError(f"group {group.name} lists a replica twice")
+    addresses = dict.fromkeys([*voters, *(address for group in groups for address in group.replicas)])
+    check_addresses(list(addresses), partition_count, MAX_MACHINE_COUNT)
+
+
+def check_addresses(
+    replicas: Sequence[ReplicaAddress], partition_count: int, max_count: int = MAX_REPLICA_COUNT
+) -> None:
     """Raise ValueError unless `replicas` can form a cluster."""
-    if not 1 <= len(replicas) <= MAX_REPLICA_COUNT:
-        raise ValueError(f"a cluster has 1 to {MAX_REPLICA_COUNT} replicas, not {len(replicas)}")
+    if not 1 <= len(replicas) <= max_count:
+        raise ValueError(f"a cluster has 1 to {max_count} replicas, not {len(replicas)}")
     last_ports = {replica: replica.get_worker_port(partition_count - 1) for replica in replicas}
     for replica, last_port in last_ports.items():
         if last_port > MAX_PORT:

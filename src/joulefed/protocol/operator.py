@@ -266,6 +266,8 @@ class ReplicaStatus(Result, frozen=True):
     detail: str = ""
     partitions: tuple[int, ...] = ()  # The partitions that it owns.
     member_state: MemberState = MemberState.ACTIVE
+    group: str | None = None
+    is_voter: bool = True  # Whether it runs an etcd member.
 
 
 class ClusterStatus(Result, frozen=True, kw_only=True):

@@ -80,13 +80,22 @@ class EtcdStore:
     """A `MetadataStore` on the members at `urls`. It starts with the first, and moves on if one fails.
 
     The witnesses are the members of `membership`, and of each later list. Without one, nothing is confirmed.
+
+    A restore replaces the etcd cluster, and starts the revisions again. With `has_own_member`, the first of
+    `urls` is this machine's, whose supervisor then stops the caller. Any other store stays with the etcd
+    cluster of its first confirmed response: asked for later revisions, a new one would report no change.
     """
 
     def __init__(
-        self, urls: Sequence[str], ssl_context: ssl.SSLContext, membership: Membership | None = None
+        self,
+        urls: Sequence[str],
+        ssl_context: ssl.SSLContext,
+        membership: Membership | None = None,
+        has_own_member: bool = True,
     ) -> None:
         self.membership = membership
-        self._cluster_id = 0  # Of the first of `urls`, once it has responded.
+        self.cluster_id = 0  # Until it is known.
+        self._has_own_member = has_own_member
         self._witness_priorities: dict[str, int] = {}  # By URL. The highest is asked first.
         self._witness_search_at_s = -math.inf
         self._urls = list(urls)
@@ -216,6 +225,7 @@ class EtcdStore:
         memberships = self._list_memberships(own)
         witness_urls = self._list_witness_urls(url, memberships)
         if not witness_urls:
+            self._adopt_cluster_id(url, own.header)
             return build_snapshot(own.records)
         member_count = count_required_witnesses(len(memberships[0].addresses))
         witness_count = max(member_count - 1, 1) if can_be_stale else 1
@@ -246,6 +256,7 @@ class EtcdStore:
                         priorities = self._witness_priorities
                         priorities[witness_url] = max(priorities.values(), default=0) + 1
                 if len(snapshots) == witness_count:
+                    self._adopt_cluster_id(url, own.header)
                     snapshot = max(snapshots, key=get_newest_revision)
                     self.membership = parse_membership(snapshot) or self.membership
                     return snapshot
@@ -274,10 +285,15 @@ class EtcdStore:
         )
 
     def _check_cluster_id(self, url: str, header: Header) -> None:
-        if url == self._urls[0] or not self._cluster_id:
-            self._cluster_id = header.cluster_id
-        elif header.cluster_id != self._cluster_id:
-            raise UnavailableError(f"{url} has cluster_id={header.cluster_id}, expected {self._cluster_id}")
+        if self._has_own_member and (url == self._urls[0] or not self.cluster_id):
+            self.cluster_id = header.cluster_id
+        elif self.cluster_id and header.cluster_id != self.cluster_id:
+            raise UnavailableError(f"{url} has cluster_id={header.cluster_id}, expected {self.cluster_id}")
+
+    def _adopt_cluster_id(self, url: str, confirmed: Header) -> None:
+        if not self._has_own_member:
+            self._check_cluster_id(url, confirmed)  # A concurrent request may have ended first.
+            self.cluster_id = confirmed.cluster_id
 
     async def _read_range(
         self, url: str, after_revision: int, revision: int = 0, is_local: bool = False
@@ -342,7 +358,8 @@ class EtcdStore:
     def _record_failure(self, started_at_s: float) -> None:
         if self._failing_since_s is None:
             self._failing_since_s = started_at_s
-        if self._url_index > 0 or time.monotonic() - self._failing_since_s > PREFERRED_MEMBER_TIMEOUT_S:
+        is_preferred = self._has_own_member and self._url_index == 0
+        if not is_preferred or time.monotonic() - self._failing_since_s > PREFERRED_MEMBER_TIMEOUT_S:
             self._url_index = (self._url_index + 1) % len(self._urls)
             self._failing_since_s = None
 

@@ -26,11 +26,25 @@ def open_metadata_store(config: ReplicaConfig) -> MetadataStore:
     """Call this inside the event loop."""
     if not uses_etcd(config):
         return SqliteStore(config.data_directory / SQLITE_FILE_NAME)
-    membership = MembershipCache(config).membership
-    return EtcdStore(list_etcd_urls(config, membership), create_client_context(config.tls), membership)
+    return open_etcd_store(config, MembershipCache(config).membership)
+
+
+def open_etcd_store(config: ReplicaConfig, membership: Membership) -> EtcdStore:
+    has_own_member = not membership.is_storage_only(config.name)
+    urls = list_etcd_urls(config, membership)
+    return EtcdStore(urls, create_client_context(config.tls), membership, has_own_member)
 
 
 def list_etcd_urls(config: ReplicaConfig, membership: Membership) -> list[str]:
-    """The store uses the replica's own member, until that one keeps failing, as it does on a slow disk."""
-    peers = (address for address in membership.addresses if address.name != config.name)
-    return [address.etcd_client_url for address in (config.address, *peers)]
+    """The store uses the replica's own member, until that one keeps failing, as it does on a slow disk.
+
+    The replicas without a member spread evenly over the voters.
+    """
+    addresses = [address for address in membership.addresses if address.name != config.name]
+    if membership.is_storage_only(config.name):
+        names = [member.name for member in membership.all_members if membership.is_storage_only(member.name)]
+        start = names.index(config.name) % len(addresses)
+        addresses = addresses[start:] + addresses[:start]
+    else:
+        addresses.insert(0, config.address)
+    return [address.etcd_client_url for address in addresses]

@@ -6,7 +6,7 @@ from typing import Protocol
 
 import msgspec
 
-from joulefed.protocol.membership import Membership
+from joulefed.protocol.membership import Group, Membership
 
 EPOCH_KEY = "epoch"
 MEMBERS_KEY = "members"
@@ -57,7 +57,7 @@ def get_revision(snapshot: Snapshot, key: str) -> int:
 
 
 def parse_membership(snapshot: Snapshot) -> Membership | None:
-    """Return None for a cluster whose replicas and partitions have never changed."""
+    """Return None for a cluster without groups whose replicas and partitions have never changed."""
     entry = snapshot.get(MEMBERS_KEY)
     return None if entry is None else _decode_membership(entry.value)
 
@@ -67,10 +67,21 @@ def _decode_membership(data: bytes) -> Membership:
     return msgspec.msgpack.decode(data, type=Membership)
 
 
-async def increment_epoch(store: MetadataStore) -> None:
-    """Change `EPOCH_KEY`, so that every swap that compares its earlier revision fails."""
+def get_epoch_key(group: Group | None) -> str:
+    """Return the key that a replica of `group`, or a voter, changes before it catches up."""
+    return EPOCH_KEY if group is None else f"{EPOCH_KEY}/{group.name}"
+
+
+def list_epoch_keys(membership: Membership | None, partition: int) -> list[str]:
+    """Return the keys that change whenever a counted copy of a blob of `partition` may have become void."""
+    group = None if membership is None else membership.find_group(partition)
+    return [EPOCH_KEY] if group is None else [get_epoch_key(group), MEMBERS_KEY]
+
+
+async def increment_epoch(store: MetadataStore, key: str = EPOCH_KEY) -> None:
+    """Change `key`, so that every swap that compares its earlier revision fails."""
     snapshot = await store.read_snapshot()
-    while not (result := await _swap_with_next_epoch(store, snapshot, {})).succeeded:
+    while not (result := await _swap_with_next_epoch(store, snapshot, {}, key=key)).succeeded:
         snapshot = result.snapshot
 
 
@@ -93,7 +104,8 @@ async def _swap_with_next_epoch(
     snapshot: Snapshot,
     values: dict[str, bytes],
     expected: Mapping[str, int] | None = None,
+    key: str = EPOCH_KEY,
 ) -> SwapResult:
-    values = values | {EPOCH_KEY: b"%d" % (int(snapshot.get(EPOCH_KEY, Entry(b"0", 0)).value) + 1)}
-    revisions = {key: get_revision(snapshot, key) for key in values}
+    values = values | {key: b"%d" % (int(snapshot.get(key, Entry(b"0", 0)).value) + 1)}
+    revisions = {written_key: get_revision(snapshot, written_key) for written_key in values}
     return await store.compare_and_swap(revisions | dict(expected or {}), values)

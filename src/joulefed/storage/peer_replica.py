@@ -124,13 +124,21 @@ class PeerSet:
         session: aiohttp.ClientSession,
         get_membership: Callable[[], Membership],
     ) -> None:
-        self.get_membership = get_membership
+        """`get_membership` returns the list of the whole cluster."""
+        self._get_cluster_membership = get_membership
         self._own_name = own_name
         self._partition = partition
         self._session = session
         self._generation = -1
         self._peers: list[PeerReplica] = []
         self._ranked_peers: list[PeerReplica] = []
+
+    def get_membership(self) -> Membership:
+        """Return the list of the partition's own replicas."""
+        return self._get_cluster_membership().select_partition(self._partition)
+
+    def count_colocated_partitions(self) -> int:
+        return len(self._get_cluster_membership().list_colocated_partitions(self._partition))
 
     def get_ranked_peers(self) -> list[PeerReplica]:
         """Return the peers in their order of succession, but those whose last write has failed at the end."""

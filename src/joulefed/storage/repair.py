@@ -267,5 +267,5 @@ class Repairer:
         else:
             await self._local.write_blob(ref, data)
             if time.monotonic() < self._throttled_until_s:
-                copy_count = FETCH_CONCURRENCY * self._peer_set.get_membership().partition_count
+                copy_count = FETCH_CONCURRENCY * self._peer_set.count_colocated_partitions()
                 await asyncio.sleep(copy_count * len(data) / THROTTLED_BYTES_PER_S)

@@ -1,9 +1,10 @@
-"""One partition's blob store across all replicas."""
+"""One partition's blob store across the replicas of its group."""
 
 import asyncio
 import time
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection
+from functools import cache, partial
 
 import aiohttp
 from aiohttp import web
@@ -42,9 +43,11 @@ class ReplicatedBlobStore:
         disk = LocalBlobStore(config.data_directory, partition)
         disk.delete_temporary_files()
         self._local = LocalReplica(config.name, disk)
-        self._peer_set = PeerSet(
-            config.name, partition, session, get_membership or (lambda: config.seed_membership)
+        self._get_membership = get_membership or cache(lambda: config.seed_membership)
+        self._get_peer_set = cache(
+            partial(PeerSet, config.name, session=session, get_membership=self._get_membership)
         )
+        self._peer_set = self._get_peer_set(partition)
         self._peer_api = PeerApi(self._local)
         self._repairer = Repairer(self._local, self._peer_set)
         self._writes = BackgroundTasks()
@@ -86,9 +89,11 @@ class ReplicatedBlobStore:
     async def read_blob(self, ref: BlobRef) -> bytes:
         """Return the verified content of `ref`, of any partition, from the local disk or else a peer.
 
-        Raises `BlobNotFoundError` only if every replica answered that it has no intact copy.
+        Raises `BlobNotFoundError` only if every replica of that partition has no intact copy.
         """
-        peers = self._peer_set.get_peers()
+        membership = self._get_membership()
+        is_colocated = membership.find_group(ref.partition) is membership.find_group(self._local.partition)
+        peers = (self._peer_set if is_colocated else self._get_peer_set(ref.partition)).get_peers()
         source, data = await read_with_hedging([self._local, *peers], ref)
         if source is not self._local:
             peers.sort(key=lambda peer: peer is not source)  # A paused peer delays only one read.

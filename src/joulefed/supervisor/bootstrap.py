@@ -44,8 +44,11 @@ def initialize_data_directory(
     """
     directory = config.data_directory
     cache = MembershipCache(config)
+    if is_alone and (cache.membership.groups or (backed_up and backed_up.groups)):
+        raise InputError("--alone cannot restore a cluster with groups: restore every replica that runs etcd")
     is_single = is_alone or cache.membership.addresses == (config.address,)
-    if not is_single:
+    runs_etcd = not is_single and not cache.membership.is_storage_only(config.name)
+    if runs_etcd:
         find_etcd(config.etcd_executable)
     with lock_data_directory(directory, timeout_s=0):
         if paths := list_data_files(directory):
@@ -54,7 +57,7 @@ def initialize_data_directory(
             yield
             if is_single:
                 asyncio.run(_create_sqlite_store(config))
-            else:
+            elif runs_etcd:
                 EtcdData(config).write_origin(origin)
             if is_alone:
                 _remove_peers(config, cache, backed_up)

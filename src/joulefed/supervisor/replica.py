@@ -30,6 +30,7 @@ from joulefed.supervisor.members.conversion import (
 from joulefed.supervisor.start_gate.api import GateApi
 from joulefed.supervisor.start_gate.driver import GateDriver, SqliteGateDriver
 from joulefed.supervisor.start_gate.etcd_driver import EtcdGateDriver
+from joulefed.supervisor.start_gate.storage_driver import StorageGateDriver
 from joulefed.supervisor.workers import WorkerGroup
 from joulefed.tls import create_server_context
 
@@ -43,6 +44,11 @@ async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin
         workers = WorkerGroup(config, config_path, lock_descriptor)
         member = EtcdMember(config, lock_descriptor)
         detector = stack.enter_context(_monitor_clock(config))
+        if MembershipCache(config).membership.is_storage_only(config.name):
+            storage_driver = StorageGateDriver(config, workers)
+            async with _serve_api(storage_driver, detector):
+                await storage_driver.run_until_stopped(stop_requested)
+            return
         has_current_members = False
         while not uses_etcd(config):
             async with _serve_api(pilot := SqliteGateDriver(config, workers), detector):

@@ -4,6 +4,7 @@ import asyncio
 import os
 import socket
 import sys
+from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
@@ -11,7 +12,7 @@ import structlog
 
 from joulefed.config import ReplicaConfig
 from joulefed.protocol.codec import rank_replicas
-from joulefed.protocol.membership import Membership
+from joulefed.protocol.membership import Group, Membership
 from joulefed.runtime.limits import count_cores
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.supervisor.processes import set_parent_death_signal, stop_process
@@ -29,16 +30,33 @@ logger = structlog.get_logger()
 
 
 def assign_partitions(config: ReplicaConfig, membership: Membership) -> list[list[int]]:
-    """Return each process's partitions, balanced with all replicas up and after any peer has failed."""
-    core_count = count_cores()
-    process_count = min(config.worker_process_count or core_count, membership.partition_count)
-    names = sorted({config.name, *membership.owner_names})
+    """Return each process's partitions.
+
+    A process serves only once all of its partitions have caught up. So none has partitions of two groups, or
+    a group without its majority would stop the other.
+    """
+    by_group: defaultdict[Group | None, list[int]] = defaultdict(list)
+    for partition in membership.list_partitions(config.name):
+        by_group[membership.find_group(partition)].append(partition)
+    return [
+        process_partitions
+        for partitions in by_group.values()
+        for process_partitions in _divide_partitions(config, membership, partitions)
+    ]
+
+
+def _divide_partitions(
+    config: ReplicaConfig, membership: Membership, partitions: list[int]
+) -> list[list[int]]:
+    """Balance the processes of one group, with all replicas up and after any peer has failed."""
+    process_count = min(config.worker_process_count or count_cores(), len(partitions))
+    names = sorted({config.name, *membership.select_partition(partitions[0]).owner_names})
 
     def get_succession(partition: int) -> tuple[int, str]:
         ranking = rank_replicas(names, partition, membership.partition_count)
         return ranking.index(config.name), ranking[0]
 
-    partitions = sorted(range(membership.partition_count), key=get_succession)
+    partitions = sorted(partitions, key=get_succession)
     return [sorted(partitions[start::process_count]) for start in range(process_count)]
 
 

@@ -9,6 +9,7 @@ from msgspec.structs import asdict
 from joulefed.cli.connection import call_cluster, load_client_config
 from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_table
 from joulefed.client.operator import OperatorClient
+from joulefed.client.replicas import describe_lost_groups
 from joulefed.errors import JoulefedError, UnavailableError
 from joulefed.protocol.operator import ClusterStatus, ReplicaStatus
 
@@ -42,6 +43,8 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
     print(f"round    {round_id}, {state}{progress}")
     if status.warning:
         print(f"warning  {status.warning}")
+    for description in describe_lost_groups(status.replicas).values():
+        print(f"warning  {description}")
     print(f"next     {_describe_schedule(status)}")
     if forecast := _describe_forecast(status):
         print(f"forecast {forecast}")
@@ -99,11 +102,13 @@ async def _fetch_status(client: OperatorClient, config_path: Path) -> tuple[Clus
 
 
 def _print_replicas(replicas: Sequence[ReplicaStatus]) -> None:
+    has_groups = any(item.group for item in replicas)
     print_table(
-        ["replica", "ready", "state", "member", "partitions", "detail"],
+        ["replica", *["group", "etcd"] * has_groups, "ready", "state", "member", "partitions", "detail"],
         (
             [
                 item.name,
+                *[item.group or "-", "yes" if item.is_voter else "no"] * has_groups,
                 "yes" if item.is_ready else "no",
                 item.state,
                 item.member_state,

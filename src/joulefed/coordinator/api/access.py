@@ -117,7 +117,7 @@ class AccessControl:
         """Refuse `serials`, and the replicas that `membership` has removed."""
         self._revoked_serials = serials | membership.revoked_serials
         self._removed_names = membership.removed_names
-        self._member_names = {member.name for member in membership.members}
+        self._member_names = {member.name for member in membership.all_members}
         for transport, identity in self._identities.items():
             if identity.serial in self._revoked_serials and not transport.is_closing():
                 transport.abort()

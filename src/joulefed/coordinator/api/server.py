@@ -50,6 +50,7 @@ STREAM_ROLES = {STREAM_PROTOCOL_NAME: Role.GATEWAY, PEER_PROTOCOL_NAME: Role.REP
 class Server:
     def __init__(self, access: AccessControl, pacer: LinkPacer | None = None) -> None:
         self._access = access
+        self._acceptors: list[TlsAcceptor] = []  # One for each port.
         self._renewals = RenewalSender()
         self._pacer = pacer or LinkPacer()
         self._gateway_streams: WeakSet[GatewayStream] = WeakSet()
@@ -82,16 +83,19 @@ class Server:
         host, port = config.bind_host, config.address.get_worker_port(partition)
         context = create_server_context(config.tls, [*STREAM_ROLES, "http/1.1"])
         context.verify_flags |= VERIFY_NO_CHECK_TIME
-        self._acceptor = TlsAcceptor(context, create_protocol, HANDSHAKE_TIMEOUT_S, STREAM_PROTOCOL_NAME)
-        self._acceptor.pause_deferred_handshakes(MAX_HANDSHAKE_PAUSE_S)
+        acceptor = TlsAcceptor(context, create_protocol, HANDSHAKE_TIMEOUT_S, STREAM_PROTOCOL_NAME)
+        self._acceptors.append(acceptor)
+        acceptor.pause_deferred_handshakes(MAX_HANDSHAKE_PAUSE_S)
         with translate_errors(OSError, f"cannot listen on {host}:{port}", JoulefedError):
-            await self._acceptor.start_listening(host, port)
+            await acceptor.start_listening(host, port)
 
     async def serve_clients(self, worker: Worker) -> None:
         """Answer gateways and operators, and follow revocations and ownership, until cancelled."""
-        service, self._membership = GatewayService(worker, self._renewals.have_same_key), worker.membership
+        service = GatewayService(worker, self._renewals.have_same_key)
+        self._membership = worker.cluster_membership
         self._apis = (GatewayApi(service, self._pacer), OperatorApi(worker, self._gateway_generations))
-        self._acceptor.resume_deferred_handshakes()
+        for acceptor in self._acceptors:
+            acceptor.resume_deferred_handshakes()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._renewals.send_renewals(worker.tracker, worker.blobs.read_blob))
             tasks.create_task(service.gap_detector.monitor_clock())
@@ -102,12 +106,12 @@ class Server:
         while True:
             view = worker.tracker.view
             if revisions != (revisions := view.select_revisions(CONTROL_KEY, MEMBERS_KEY)):
-                self._access.set_revoked_serials(view.control.revoked_serials, worker.membership)
+                self._access.set_revoked_serials(view.control.revoked_serials, worker.cluster_membership)
                 self._access.is_restricted_to_members = view.control.awaits_revocations
                 self._renewals.has_changes.set()
-                self._membership = worker.membership
+                self._membership = worker.cluster_membership
                 for stream in list(self._gateway_streams):
-                    stream.send_newer_membership(worker.membership)
+                    stream.send_newer_membership(worker.cluster_membership)
             service.forwarder.follow_owner()
             await worker.tracker.wait_for_change(
                 worker.tracker.view, ROUND_KEY, CONTROL_KEY, MEMBERS_KEY, get_head_key(worker.index)
@@ -140,6 +144,7 @@ class Server:
         )
         self._renewals.add_stream(stream, sender.serial)
         if role is Role.GATEWAY:
+            stream.farm_id = sender.farm_id
             self._gateway_streams.add(stream)
             self._pacer.streams.add(stream)
             # No gateway states generation 0.

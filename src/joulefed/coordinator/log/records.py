@@ -21,7 +21,7 @@ from joulefed.protocol.models import DEFAULT_MODEL_ID, DEFAULT_MODEL_NAME
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.protocol.training import TrainingState
-from joulefed.storage.metadata import EPOCH_KEY, Snapshot, parse_membership
+from joulefed.storage.metadata import Snapshot, list_epoch_keys, parse_membership
 from joulefed.storage.refs import LOG_TIERS, BlobKind, BlobRef
 
 ROUND_KEY = "round"
@@ -309,9 +309,15 @@ class View(Stored, frozen=True, kw_only=True):
     def select_revisions(self, *keys: str) -> Mapping[str, int]:
         return {key: self.revisions.get(key, 0) for key in keys}
 
-    def select_fence(self) -> Mapping[str, int]:
-        """Return the revisions that a swap compares if it commits a decision that was made on this view."""
-        return self.select_revisions(ROUND_KEY, CONTROL_KEY, EPOCH_KEY)
+    def select_epochs(self, partition: int) -> Mapping[str, int]:
+        return self.select_revisions(*list_epoch_keys(self.membership, partition))
+
+    def select_fence(self, partition: int = 0) -> Mapping[str, int]:
+        """Return the revisions that a swap compares if it commits a decision that was made on this view.
+
+        The swap may refer to new blobs of `partition`.
+        """
+        return {**self.select_revisions(ROUND_KEY, CONTROL_KEY), **self.select_epochs(partition)}
 
     def is_expired(self, ref: BlobRef) -> bool:
         """Return whether the replicas may have deleted `ref`. Any other blob that they lack is lost."""

@@ -1,6 +1,7 @@
 """Replication of large batches ahead of their commit, so that they do not wait for one another."""
 
 import asyncio
+from collections.abc import Mapping
 from contextlib import suppress
 
 from joulefed.coordinator.log.formats import Segment, StoredBatch, StoredSegment, convert_struct
@@ -14,7 +15,6 @@ from joulefed.protocol.codec import encode_message
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch
 from joulefed.storage import backlog
-from joulefed.storage.metadata import EPOCH_KEY
 from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
 
@@ -36,7 +36,7 @@ class BatchStager:
         self._write_slots = asyncio.Semaphore(min(write_count, MAX_CONCURRENT_WRITE_COUNT))
         self._round_id = 0
         self._claimed_sensors: set[int] = set()
-        self._epoch_revisions: dict[bytes, int] = {}  # By batch digest: the revision before the write.
+        self._epoch_revisions: dict[bytes, Mapping[str, int]] = {}  # By batch digest, before the write.
 
     def claim_batch(self, sender: Identity, batch: Batch) -> bool:
         """Return whether to stage `batch`. One blob per job bounds the blobs of refused batches."""
@@ -62,7 +62,7 @@ class BatchStager:
                     BlobKind.BATCH, batch.round_id, encode_message(batch), HEDGE_DELAY_S
                 )
             digest = bytes.fromhex(ref.digest)
-            self._epoch_revisions[digest] = view.revisions.get(EPOCH_KEY, 0)
+            self._epoch_revisions[digest] = view.select_epochs(self._partition.index)
             return digest
         return None
 
@@ -73,9 +73,10 @@ class BatchStager:
         """
         if not self._epoch_revisions:
             return segment
+        epochs = view.select_epochs(self._partition.index)
         batches = (
             convert_struct(accepted, StoredBatch, batch=None)
-            if self._epoch_revisions.get(accepted.receipt.batch_digest) == view.revisions.get(EPOCH_KEY, 0)
+            if self._epoch_revisions.get(accepted.receipt.batch_digest) == epochs
             else accepted
             for accepted in segment.batches
         )

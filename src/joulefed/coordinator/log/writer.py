@@ -27,7 +27,7 @@ from joulefed.coordinator.state.retention import (
     Quotas,
     choose_age_floor,
     choose_floors,
-    compute_quotas,
+    compute_group_quotas,
     measure_retained_bytes,
 )
 from joulefed.coordinator.state.stalls import MIN_REFRESH_INTERVAL_S, REFRESH_INTERVAL_S, extend_stall_totals
@@ -148,8 +148,8 @@ class LogWriter:
         if not any(head.position.is_split_due(view.control) for head in view.heads):
             own_bytes = measure_retained_bytes(floors, sizes)
             spaces = self._blobs.get_disk_spaces()
-            quotas = compute_quotas(
-                view.heads, partition.index, own_bytes, self._config.segment_quota_bytes, spaces
+            quotas = compute_group_quotas(
+                view, partition.index, own_bytes, self._config.segment_quota_bytes, spaces
             )
             if expires_all_tiers:
                 age_floor = choose_age_floor(partition, self._config.retention_s)
@@ -220,7 +220,7 @@ class LogWriter:
         )
         expected = {self._key: self._head_revision}
         if view is not None:
-            expected.update(view.select_fence())
+            expected.update(view.select_fence(partition.index))
         swapped = await self._tracker.swap_values(expected, {self._key: head})
         if swapped is None:
             self.check_ownership()

@@ -34,7 +34,7 @@ from joulefed.planner.ledger.checkpoint import encode_ledger
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.types import Indexes
 from joulefed.protocol.codec import compute_partition
-from joulefed.protocol.membership import MAX_PARTITION_COUNT, Membership, check_addresses
+from joulefed.protocol.membership import MAX_MACHINE_COUNT, MAX_PARTITION_COUNT, Membership, check_addresses
 from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.storage.refs import BlobRef
 
@@ -49,7 +49,8 @@ def choose_grown_count(membership: Membership, min_count: int) -> int:
             f"exceeds the limit of {MAX_PARTITION_COUNT}"
         )
     with translate_errors(ValueError, f"cannot grow to partition_count={grown_count}"):
-        check_addresses([member.address for member in membership.members], grown_count)
+        addresses = [member.address for member in membership.all_members]
+        check_addresses(addresses, grown_count, MAX_MACHINE_COUNT)
     return grown_count
 
 

@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.formats import Checkpoint
-from joulefed.coordinator.log.records import Floors, Head
+from joulefed.coordinator.log.records import Floors, Head, View
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import Registry
 from joulefed.errors import InputError
@@ -34,6 +34,24 @@ class Quotas(NamedTuple):
     payloads: float
     decisions: float = math.inf
     receipts: float = math.inf
+
+
+def compute_group_quotas(
+    view: View, index: int, own_bytes: int, quota_bytes: int, spaces: Sequence[DiskSpace | None]
+) -> Quotas:
+    """Like `compute_quotas`, where only the partitions of one group share `quota_bytes` and the disks.
+
+    Most voters also belong to a group, so each partition of the voters gets only as much as one of a group.
+    """
+    membership = view.membership
+    if membership is None or not membership.groups:
+        return compute_quotas(view.heads, index, own_bytes, quota_bytes, spaces)
+    partitions = membership.list_colocated_partitions(index)
+    if membership.find_group(index) is None:
+        max_count = max(len(partitions), *(len(group.partitions) for group in membership.groups))
+        quota_bytes = quota_bytes * len(partitions) // max_count
+    heads = [view.heads[partition] for partition in partitions]
+    return compute_quotas(heads, partitions.index(index), own_bytes, quota_bytes, spaces)
 
 
 def compute_quotas(

@@ -54,7 +54,10 @@ async def load_first_snapshot(
                     {ROUND_KEY: 0, EPOCH_KEY: get_revision(snapshot, EPOCH_KEY)}, values
                 )
         await asyncio.sleep(RETRY_INTERVAL_S)
-    stored_count = parse_view(snapshot).control.partition_count
+    view = parse_view(snapshot)
+    if (view.membership.groups if view.membership else ()) != (config.groups or ()):
+        raise InputError("the groups in the configuration differ from the cluster's")
+    stored_count = view.control.partition_count
     if stored_count != config.partition_count:
         raise InputError(
             f"partition_count={config.partition_count} differs from the cluster's {stored_count}"
@@ -105,7 +108,9 @@ def _build_first_members(
 ) -> dict[str, bytes]:
     """If the list has ever changed, give it a generation above any that a client may have from before."""
     membership = MembershipCache(config).membership
-    if not (generation := max(membership.generation, backed_up.generation if backed_up else 0)):
+    generation = max(membership.generation, backed_up.generation if backed_up else 0)
+    if generation:
+        generation = max(generation + MIN_SKIPPED_GENERATION_COUNT, round_id)
+    elif not membership.groups:  # Groups are always stored, since nothing else compares the replicas' files.
         return {}
-    generation = max(generation + MIN_SKIPPED_GENERATION_COUNT, round_id)
     return {MEMBERS_KEY: encode_stored(replace(membership, generation=generation, revision_offset=0))}

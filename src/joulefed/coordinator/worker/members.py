@@ -13,13 +13,20 @@ from typing import NoReturn
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.log.records import CONTROL_KEY, Control, decode_stored
 from joulefed.coordinator.worker.views import ViewTracker
-from joulefed.errors import UnavailableError
+from joulefed.errors import InputError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.membership import Membership
+from joulefed.runtime.retries import retry_until_available
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.factory import list_etcd_urls
-from joulefed.storage.metadata import MEMBERS_KEY, MetadataStore, parse_membership
+from joulefed.storage.metadata import (
+    MEMBERS_KEY,
+    MetadataStore,
+    get_epoch_key,
+    increment_epoch,
+    parse_membership,
+)
 from joulefed.storage.replication import ReplicatedBlobStore
 
 POLL_INTERVAL_S = 1.0
@@ -50,6 +57,19 @@ class MemberFollower:
         entry = snapshot.get(CONTROL_KEY)
         serials = decode_stored(entry.value, Control).revoked_serials if entry else frozenset()
         self._set_revoked_serials(serials, self._polled)
+
+    async def raise_group_epoch(self, partitions: Collection[int]) -> None:
+        """Fail each commit that may have counted a copy on an earlier disk. Call this before the catch-up.
+
+        The start gate has done the same for the partitions of the voters.
+        """
+        membership = self.get_membership()
+        groups = set(map(membership.find_group, partitions))
+        if len(groups) > 1 or not set(partitions) <= set(membership.list_partitions(self._config.name)):
+            raise InputError(f"the cluster's groups do not give {self._config.name} partitions={partitions}")
+        group = groups.pop()
+        if group is not None:
+            await retry_until_available(lambda: increment_epoch(self._store, get_epoch_key(group)))
 
     async def poll_membership(self) -> NoReturn:
         while True:

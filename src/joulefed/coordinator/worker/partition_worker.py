@@ -111,8 +111,13 @@ class Worker:
         self._ready_since_s = time.monotonic()  # Since then, this standby has been able to own the partition.
 
     @property
-    def membership(self) -> Membership:
+    def cluster_membership(self) -> Membership:
         return self.tracker.view.membership or self._seed_membership
+
+    @property
+    def membership(self) -> Membership:
+        """The list of this partition's replicas."""
+        return self.cluster_membership.select_partition(self.index)
 
     def is_round_active(self) -> bool:
         """Return whether a round is in progress, or gateways are still fetching its version."""
@@ -120,7 +125,8 @@ class Worker:
         return not entry.has_ended or self.tracker.clock.get_time() < entry.written_at_s + FETCH_PERIOD_S
 
     def find_owner_url(self, partition: int) -> str | None:
-        member = self.membership.find_member(self.tracker.view.heads[partition].owner)
+        membership = self.cluster_membership.select_partition(partition)
+        member = membership.find_member(self.tracker.view.heads[partition].owner)
         return None if member is None else member.address.get_worker_url(partition)
 
     async def run_partition(self) -> None:

@@ -125,7 +125,7 @@ class _Demo:
         self, driver: RoundDriver, print_result: Callable[[DemoResult], None]
     ) -> DemoResult:
         await driver.start_rounds()
-        self._supervision.spare_replica_count = self._options.replica_count // 2
+        self._supervision.tolerates_failures = True
         await driver.follow_rounds()
         self._progress.stop_bar()
         result = await self._audit_rounds(driver)

@@ -24,7 +24,7 @@ class Supervision:
         self._cluster = cluster
         self._fleet = fleet
         self._progress = progress
-        self.spare_replica_count = 0  # A new cluster needs all of its replicas to start.
+        self.tolerates_failures = False  # A new cluster needs all of its replicas to start.
 
     def start_replicas(self) -> None:
         """Start the replicas that are not running, and replace `processes.json` atomically."""
@@ -59,7 +59,9 @@ class Supervision:
                 exit_code = self._cluster.processes[name].returncode
                 self._progress.print_warning(f"{name} has stopped with exit code {exit_code}")
             reported_names = stopped_names
-            if len(stopped_names) > self.spare_replica_count:
+            running_names = self._cluster.processes.keys() - stopped_names
+            has_majorities = self._cluster.seed_membership.count_tolerated_failures(running_names) >= 0
+            if stopped_names and not (self.tolerates_failures and has_majorities):
                 self._restart_replicas(sorted(stopped_names))
 
     def _restart_replicas(self, names: list[str]) -> None:

@@ -110,6 +110,7 @@ class MemberChanges:
                 return outdated_reply
             if decode_stored(snapshot[CONTROL_KEY].value, Control).awaits_revocations:
                 return build_error_response(RevocationsPendingError(), HTTPStatus.LOCKED)
+            steps.require_no_groups(membership)
             following = await build_successor(membership, parameters)  # It can take seconds.
             control = (await self._driver.read_metadata())[CONTROL_KEY]
             require_unrevoked(sender, decode_stored(control.value, Control).revoked_serials)

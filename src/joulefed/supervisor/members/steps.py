@@ -34,6 +34,14 @@ class MemberReport(NamedTuple):
 Reports = Mapping[str, MemberReport]
 
 
+def require_no_groups(membership: Membership) -> None:
+    if membership.groups:
+        raise InputError(
+            "the replicas of a cluster with groups cannot be added or removed: to replace a machine, start "
+            "the new one with the same bundle and address, and an empty data directory"
+        )
+
+
 def register_member(membership: Membership, address: ReplicaAddress) -> Membership:
     """Return the list with `address`; `membership` itself if it has that member already."""
     if any(member.address == address for member in membership.members):

@@ -12,7 +12,7 @@ import msgspec
 from joulefed.coordinator.api.gateway.link_pacing import ModelTransfer, has_queued_packets
 from joulefed.coordinator.api.gateway.replies import CHUNK_BYTES, ModelReply, ReplyCallback, ServiceReply
 from joulefed.coordinator.api.gateway.service import MAX_REQUESTS_PER_GATEWAY, build_size_rejection
-from joulefed.protocol.codec import encode_message
+from joulefed.protocol.codec import encode_message, select_farm_members
 from joulefed.protocol.compression import compress_bytes, decompress_bytes, is_compressed
 from joulefed.protocol.endpoints import MAX_STREAM_REPLY_BYTES, MAX_STREAM_REQUEST_BYTES
 from joulefed.protocol.membership import Membership
@@ -39,6 +39,7 @@ class GatewayStream(FrameProtocol):
         handle_probe: Callable[["GatewayStream"], None] = lambda _: None,
     ) -> None:
         super().__init__(self.max_request_bytes)
+        self.farm_id = ""  # Of a gateway.
         self.member_generation = 0  # The newest that the other end has stated, or was sent.
         self.record_stored_generation: Callable[[int], None] = lambda _: None
         self.clock_offset_s = 0.0  # How far the clock of the other end is ahead.
@@ -91,7 +92,7 @@ class GatewayStream(FrameProtocol):
     def send_newer_membership(self, membership: Membership) -> None:
         if membership.generation > self.member_generation:
             self.member_generation = membership.generation
-            self.send_frame(MEMBERS_ID, msgspec.msgpack.encode(membership))
+            self.send_frame(MEMBERS_ID, msgspec.msgpack.encode(select_farm_members(membership, self.farm_id)))
 
     def handle_oversized_message(self, request_id: int, size_bytes: int) -> None:
         self._send_reply(request_id, build_size_rejection(size_bytes, self.max_request_bytes))

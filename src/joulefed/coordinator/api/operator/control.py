@@ -214,14 +214,14 @@ class Controls:
     async def grow_partitions(self, growth: operator.Growth) -> ClusterStatus:
         """Split the partitions into at least `partition_count`; 503 while a round is in progress."""
         while True:
-            view, membership = self._get_authorized_view(), self._worker.membership
+            view, membership = self._get_authorized_view(), self._worker.cluster_membership
             if (count := choose_grown_count(membership, growth.partition_count)) == len(view.heads):
                 return build_cluster_status(view, self._tracker.clock.get_time())
             if member := membership.changing_member:
                 raise InputError(f"{member.name} is {member.state}: wait until that change has ended")
             if not view.round.has_ended:
                 raise UnavailableError(f"round {view.round.round_id} is in progress")
-            values = build_grown_values(view, membership.build_successor(partition_count=count))
+            values = build_grown_values(view, membership.build_split(count))
             expected = view.select_revisions(
                 *view.select_fence(), MEMBERS_KEY, *map(get_head_key, range(len(view.heads)))
             )

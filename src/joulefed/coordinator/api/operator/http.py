@@ -118,7 +118,7 @@ class OperatorApi:
             self._tracker.request_heartbeats()
             require_version(self._tracker.view, min_version)
         require_unrevoked(sender, self._tracker.view.control.revoked_serials)
-        if outdated_reply := check_generation(generation, self._worker.membership):
+        if outdated_reply := check_generation(generation, self._worker.cluster_membership):
             return outdated_reply
         if sender.role is Role.OPERATOR and generation >= 0:
             record_confirmation(self._worker.config)

@@ -1,0 +1,96 @@
+"""The groups and the voters of a new cluster (journal/groups.md). This module performs no I/O."""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
+
+from joulefed.errors import InputError, translate_errors
+from joulefed.protocol.membership import (
+    MAX_MACHINE_COUNT,
+    Group,
+    Member,
+    Membership,
+    ReplicaAddress,
+    check_addresses,
+)
+
+GROUP_SIZE = 3
+MIN_GROUPED_REPLICA_COUNT = 2 * GROUP_SIZE
+VOTER_COUNT = 5  # So that no two failures stop more than one group.
+
+
+def count_groups(replica_count: int) -> int:
+    """Return 0 if every replica stores every partition."""
+    return replica_count // GROUP_SIZE if replica_count >= MIN_GROUPED_REPLICA_COUNT else 0
+
+
+def place_replicas(
+    replicas: Sequence[ReplicaAddress], partition_count: int, zones: Mapping[str, str] | None = None
+) -> Membership:
+    """Return generation 0 of a cluster of `replicas`. `zones` has the zone of each by name, or is empty."""
+    with translate_errors(ValueError, "cannot place the replicas"):
+        check_addresses(replicas, partition_count, MAX_MACHINE_COUNT)
+    zones = zones or {}
+    unzoned_names = [address.name for address in replicas if address.name not in zones]
+    if zones and unzoned_names:
+        raise InputError(f"{unzoned_names[0]} has no zone: give one to every replica, or to none")
+    group_count = count_groups(len(replicas))
+    if not group_count:
+        return Membership(partition_count=partition_count, members=tuple(map(Member, replicas)))
+    if partition_count <= group_count:
+        raise InputError(
+            f"{group_count} groups need at least {group_count + 1} partitions, not {partition_count}"
+        )
+    # Without zones, each replica counts as a zone of its own.
+    zone_by_replica = {address: zones.get(address.name, address.name) for address in replicas}
+    groups = tuple(
+        Group(f"group-{index + 1}", addresses, _list_partitions(index, group_count, partition_count))
+        for index, addresses in enumerate(_form_groups(zone_by_replica, group_count))
+    )
+    voters = _choose_voters(zone_by_replica, groups)
+    return Membership(partition_count=partition_count, members=tuple(map(Member, voters)), groups=groups)
+
+
+def _list_partitions(index: int, group_count: int, partition_count: int) -> tuple[int, ...]:
+    """A group's partitions are consecutive, so that `rank_replicas` spreads their owners evenly."""
+    bounds = [1 + number * (partition_count - 1) // group_count for number in (index, index + 1)]
+    return tuple(range(*bounds))
+
+
+def _form_groups(zones: Mapping[ReplicaAddress, str], group_count: int) -> list[tuple[ReplicaAddress, ...]]:
+    """Each group takes a replica from each of the zones that have the most left."""
+    remaining: defaultdict[str, list[ReplicaAddress]] = defaultdict(list)
+    for address, zone in zones.items():
+        remaining[zone].append(address)
+    groups = []
+    for _ in range(group_count):
+        group: list[ReplicaAddress] = []
+        while len(group) < GROUP_SIZE:
+            used_counts = Counter(zones[address] for address in group)
+            candidates = [zone for zone, addresses in remaining.items() if addresses]
+            zone = min(candidates, key=lambda item: (used_counts[item], -len(remaining[item])))
+            if used_counts[zone] and len(remaining) >= GROUP_SIZE:
+                zone_counts = ", ".join(
+                    f"{count} in {name!r}" for name, count in Counter(zones.values()).items()
+                )
+                raise InputError(
+                    f"{group_count} groups cannot each have {GROUP_SIZE} zones, with {zone_counts}: "
+                    "spread the replicas more evenly"
+                )
+            group.append(remaining[zone].pop(0))
+        groups.append(tuple(group))
+    return groups
+
+
+def _choose_voters(zones: Mapping[ReplicaAddress, str], groups: Sequence[Group]) -> list[ReplicaAddress]:
+    """Spread the voters over the zones and the groups. A replica without a group has no other work."""
+    group_names = {address: group.name for group in groups for address in group.replicas}
+    voters = [address for address in zones if address not in group_names]
+
+    def rank_candidate(address: ReplicaAddress) -> tuple[int, int, int]:
+        zone_count = sum(zones[voter] == zones[address] for voter in voters)
+        group_count = sum(group_names.get(voter) == group_names[address] for voter in voters)
+        return max(zone_count, group_count), zone_count, group_count
+
+    while len(voters) < VOTER_COUNT:
+        voters.append(min((address for address in group_names if address not in voters), key=rank_candidate))
+    return [address for address in zones if address in voters]

@@ -1,0 +1,122 @@
+"""The start of a replica that belongs to a group, and runs no etcd member.
+
+It never votes, so it needs no permission. Its disk may still be old or empty. Each worker process therefore
+changes its group's epoch and catches up with the group before it serves, as on a voter.
+
+A restore replaces the etcd cluster, perhaps while this replica runs. The workers' stores then refuse every
+response (`storage/etcd_store.py`), and this driver starts them again without the earlier cluster's blobs.
+"""
+
+import asyncio
+import contextlib
+
+from msgspec.structs import replace
+
+from joulefed.config import ReplicaConfig
+from joulefed.errors import UnavailableError
+from joulefed.membership_cache import MembershipCache
+from joulefed.runtime.fsync import replace_file
+from joulefed.runtime.retries import RETRY_INTERVAL_S
+from joulefed.runtime.tasks import wait_for_first
+from joulefed.storage.etcd_store import EtcdStore
+from joulefed.storage.factory import open_etcd_store
+from joulefed.supervisor.bootstrap import set_aside_blobs
+from joulefed.supervisor.start_gate.client import GateStatus
+from joulefed.supervisor.start_gate.driver import GateDriver
+from joulefed.supervisor.start_gate.gate import Disk, Event, GateState, Phase, RaftPosition, Signal
+from joulefed.supervisor.workers import WorkerGroup
+
+CLUSTER_ID_FILE_NAME = "etcd-cluster-id"
+VOTER_POLL_INTERVAL_S = 2.0
+
+
+class StorageGateDriver(GateDriver):
+    store: EtcdStore
+
+    def __init__(self, config: ReplicaConfig, workers: WorkerGroup) -> None:
+        super().__init__(config, workers, open_etcd_store(config, MembershipCache(config).membership))
+
+    async def run_phase(self, state: GateState) -> Event:
+        match state.phase:
+            case Phase.INSPECTING | Phase.UNREADABLE:
+                return Disk(RaftPosition(0, 0, frozenset(), term=0, index=0))
+            case Phase.WAITING:
+                return Signal.START_GRANTED
+            case Phase.STARTING | Phase.JOINING:
+                await self._connect_to_voters()
+                await asyncio.to_thread(self._bind_blobs_to_cluster)
+                return Signal.CAUGHT_UP
+            case Phase.SERVING:
+                return await wait_for_first(self._supervise_workers(), self._wait_for_other_cluster())
+            case Phase.REMOVED:
+                return await self._stay_removed()
+
+    def build_status(self) -> GateStatus:
+        return replace(super().build_status(), etcd_error="")  # It has no member that could fail.
+
+    async def close(self) -> None:
+        await self.client.close()
+        await self.store.close()
+
+    async def _stay_removed(self) -> Event:
+        self.set_detail("this replica was removed from the cluster: stop it, and delete its bundle")
+        return await asyncio.Future[Event]()
+
+    async def _connect_to_voters(self) -> None:
+        """Replace the store by one that has read from the voters' present etcd cluster."""
+        while True:
+            await self.poll_peers()
+            previous = self.store
+            self.store = open_etcd_store(self.config, self.membership)
+            await previous.close()
+            if self.other_releases:
+                self.set_detail(self.describe_mixed_releases(self.other_releases))
+            elif await self._read_from_any_voter(self.store):
+                return
+            else:
+                self.set_detail(f"waiting for a majority of {', '.join(peer.name for peer in self.peers)}")
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _wait_for_other_cluster(self) -> Signal:
+        """Return once the voters have been restored, or run another release."""
+        while True:
+            await asyncio.sleep(VOTER_POLL_INTERVAL_S)
+            if self.is_store_available:
+                continue
+            await self.poll_peers()
+            store = open_etcd_store(self.config, self.membership)
+            try:
+                is_restored = (
+                    await self._read_from_any_voter(store) and store.cluster_id != self.store.cluster_id
+                )
+            finally:
+                await store.close()
+            if is_restored or self.other_releases:
+                return Signal.RESTART_NEEDED
+
+    async def _read_from_any_voter(self, store: EtcdStore) -> bool:
+        for _ in self.peers:  # The store moves on to the next voter after each failure.
+            with contextlib.suppress(UnavailableError):
+                await store.read_snapshot()
+                return True
+        return False
+
+    def _bind_blobs_to_cluster(self) -> None:
+        """Set aside the blobs if they are of another etcd cluster. A damaged file proves nothing."""
+        path = self.config.data_directory / CLUSTER_ID_FILE_NAME
+        stored = path.read_bytes() if path.exists() else b""
+        expected = _encode_cluster_id(self.store.cluster_id)
+        if stored != expected:
+            if _is_intact(stored):
+                set_aside_blobs(self.config)
+            replace_file(path, expected)
+
+
+def _encode_cluster_id(cluster_id: int) -> bytes:
+    """The id is written twice, so that damage cannot turn it into another."""
+    return b"%016x\n" % cluster_id * 2
+
+
+def _is_intact(content: bytes) -> bool:
+    lines = content.split()
+    return len(lines) == 2 and lines[0] == lines[1]

@@ -1,0 +1,97 @@
+"""The groups, voters and partitions of a new cluster."""
+
+import random
+from collections import Counter
+from itertools import combinations
+
+import msgspec
+import pytest
+
+from joulefed.deployment.placement import place_replicas
+from joulefed.deployment.specification import choose_partition_count
+from joulefed.errors import InputError
+from joulefed.protocol.codec import rank_replicas, select_farm_members
+from joulefed.protocol.membership import Group, ReplicaAddress, check_groups, is_majority
+
+
+def place_in_zones(zone_names, partition_count=None):
+    replicas = [ReplicaAddress(f"r{index}", f"host-{index}", 7400) for index in range(len(zone_names))]
+    zones = {address.name: zone for address, zone in zip(replicas, zone_names, strict=True) if zone}
+    partition_count = partition_count or choose_partition_count(1000, len(replicas))
+    return place_replicas(replicas, partition_count, zones), zones
+
+
+def has_voter_majority(membership, lost_names):
+    return is_majority(set(membership.owner_names) - set(lost_names), membership.owner_names)
+
+
+@pytest.mark.parametrize("zone_count", [3, 4, 5])
+def test_no_lost_zone_takes_a_majority_and_no_lost_group_takes_the_voters(zone_count):
+    for replica_count in range(6, 31):
+        zone_names = [f"z{index % zone_count}" for index in range(replica_count)]
+        random.Random(replica_count).shuffle(zone_names)
+        membership, zones = place_in_zones(zone_names)
+        assert len(membership.groups) == replica_count // 3
+        assert len(membership.all_members) == replica_count
+        assert max(Counter(name for group in membership.groups for name in group.replica_names).values()) == 1
+        for zone in zone_names:
+            assert membership.count_tolerated_failures([name for name in zones if zones[name] != zone]) >= 0
+        for group in membership.groups:
+            lost_lists = combinations(group.replica_names, 2 if replica_count == 6 else 3)
+            assert all(has_voter_majority(membership, names) for names in lost_lists)
+
+
+@pytest.mark.parametrize("replica_count", [6, 9, 12, 21, 30])
+@pytest.mark.parametrize("sensor_count", [1000, 4_000_000, 16_000_000])
+def test_replicas_own_and_store_even_shares(replica_count, sensor_count):
+    partition_count = choose_partition_count(sensor_count, replica_count)
+    membership, _ = place_in_zones([None] * replica_count, partition_count)
+    owned_counts = Counter(
+        rank_replicas(membership.select_partition(index).owner_names, index, partition_count)[0]
+        for index in range(1, partition_count)
+    )
+    owned_count = partition_count // replica_count
+    assert sorted(owned_counts.values()) == [owned_count - 1] + [owned_count] * (replica_count - 1)
+    stored_counts = [len(membership.list_partitions(member.name)) for member in membership.all_members]
+    assert max(stored_counts) <= 1.17 * 3 * owned_count
+
+
+def test_up_to_five_replicas_store_everything():
+    membership, _ = place_in_zones("abcab", 4)
+    assert not membership.groups and membership.select_partition(3) is membership
+
+
+def test_a_gateway_gets_three_replicas_and_no_groups():
+    membership, _ = place_in_zones("abc" * 10)
+    lists = {select_farm_members(membership, f"farm-{index}") for index in range(1000)}
+    assert sorted(len(item.members) for item in lists) == [3] * 10 + [5]
+    assert all(msgspec.to_builtins(item)["groups"] == () for item in lists)
+
+
+def test_a_split_keeps_each_farm_in_its_group():
+    membership, _ = place_in_zones("abc" * 4)
+    split = membership.build_split(48)
+    for farm_id in map(str, range(300)):
+        assert select_farm_members(split, farm_id).members == select_farm_members(membership, farm_id).members
+
+
+@pytest.mark.parametrize(
+    ("zone_names", "partition_count", "message"),
+    [
+        ("aaaabc", 12, "cannot each have 3 zones, with 4 in 'a', 1 in 'b', 1 in 'c'"),
+        (["a", "b", None], 1, "r2 has no zone"),
+        ("abc" * 3, 3, "3 groups need at least 4 partitions"),
+        ("a" * 31, 60, "1 to 30 replicas, not 31"),
+    ],
+)
+def test_impossible_placements_are_refused(zone_names, partition_count, message):
+    with pytest.raises(InputError, match=message):
+        place_in_zones(zone_names, partition_count)
+
+
+def test_groups_that_share_a_partition_or_disagree_on_an_address_are_refused():
+    first, second = (ReplicaAddress("r", host, 7400) for host in ("one", "two"))
+    with pytest.raises(ValueError, match="distinct partitions"):
+        check_groups([Group("a", (first,), (1,)), Group("b", (first,), (1,))], [first], 2)
+    with pytest.raises(ValueError, match="two replicas have the name 'r'"):
+        check_groups([Group("a", (second,), (1,))], [first], 2)

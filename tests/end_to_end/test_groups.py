@@ -1,0 +1,119 @@
+"""A cluster of two groups: rounds, failures, old and empty disks, a split, and a restore."""
+
+import asyncio
+import itertools
+import shutil
+from contextlib import AsyncExitStack
+
+import numpy as np
+import pytest
+
+from joulefed.audit.auditor import audit_cluster
+from joulefed.client.operator import OperatorClient
+from joulefed.client.replicas import describe_lost_groups
+from joulefed.deployment.access import revoke_serials
+from joulefed.deployment.backup import restore_replica, write_backup
+from joulefed.errors import InputError
+from joulefed.protocol.codec import compute_partition
+from joulefed.protocol.messages import Refused
+from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
+
+PARTITION_COUNT = 3  # One each for the voters and the two groups.
+ZONES = {f"replica-{number}": zone for number, zone in enumerate("abcabc", start=1)}
+STORAGE_ONLY_NAME = "replica-6"
+READY_TIMEOUT_S = 120.0
+
+
+def find_farm(partition, partition_count=PARTITION_COUNT):
+    farm_ids = (f"farm-{number}" for number in itertools.count())
+    return next(farm_id for farm_id in farm_ids if compute_partition(farm_id, partition_count) == partition)
+
+
+def list_stored_partitions(cluster, name):
+    directory = cluster.replica_configs[name].data_directory
+    return sorted({int(path.parts[-3]) for path in directory.glob("blobs/*/*/*")})
+
+
+async def check_receipt(gateway, batch, accepted):
+    reply = await gateway.send_request(batch)
+    assert isinstance(reply, Refused)
+    assert {refusal.receipt for refusal in reply.refusals} == {accepted.receipt}
+
+
+async def check_audit(cluster, round_count):
+    report = await audit_cluster(cluster.client_config)
+    assert (report.violations, report.recomputed_count) == ([], round_count)
+
+
+async def test_groups_keep_every_update_through_failures_a_split_and_a_restore(tmp_path):
+    async with AsyncExitStack() as stack:
+        cluster = create_cluster(tmp_path, replica_count=6, partition_count=PARTITION_COUNT, zones=ZONES)
+        stack.enter_context(cluster)
+        assert cluster.seed_membership.is_storage_only(STORAGE_ONLY_NAME)
+        operator = await stack.enter_async_context(OperatorClient(cluster.client_config, READY_TIMEOUT_S))
+        cluster.start()
+        assert (await operator.wait_until_ready(READY_TIMEOUT_S)).tolerated_failure_count == 1
+        gateway = await stack.enter_async_context(await connect_gateway(cluster, find_farm(2)))
+        first_saved = await publish_round(operator, gateway)
+        assert [list_stored_partitions(cluster, name) for name in ("replica-1", "replica-4")] == [
+            [0, 1],
+            [0, 2],
+        ]
+        assert list_stored_partitions(cluster, STORAGE_ONLY_NAME) == [2]
+        with pytest.raises(InputError, match="with groups cannot be added or removed"):
+            await operator.remove_replica("replica-2")
+
+        # The replica without etcd misses a round, and returns with an empty disk.
+        cluster.kill_replica(STORAGE_ONLY_NAME)
+        second_saved = await publish_round(operator, gateway)
+        shutil.rmtree(cluster.replica_configs[STORAGE_ONLY_NAME].data_directory)
+        cluster.start()
+        await operator.wait_until_ready(READY_TIMEOUT_S)
+
+        # A zone is lost, with the leader and two of the five voters.
+        cluster.kill_replica("replica-1")
+        cluster.kill_replica("replica-4")
+        await publish_round(operator, gateway)
+        await check_receipt(gateway, *first_saved)
+        await check_receipt(gateway, *second_saved)
+        await check_audit(cluster, round_count=3)
+        cluster.start()
+        await operator.wait_until_ready(READY_TIMEOUT_S)
+
+        # A group is lost, and the other's farms go on.
+        for name in ("replica-4", "replica-5", "replica-6"):
+            cluster.kill_replica(name)
+        other_gateway = await stack.enter_async_context(await connect_gateway(cluster, find_farm(1)))
+        await publish_round(operator, other_gateway)
+        assert list(describe_lost_groups(await operator.get_replicas())) == ["group-2"]
+        cluster.start()
+        await operator.wait_until_ready(READY_TIMEOUT_S)
+        await check_receipt(gateway, *second_saved)
+
+        # A gateway gets only the replicas of its farm from the new list.
+        membership = await operator.grow_partitions(2 * PARTITION_COUNT)
+        assert [group.partitions for group in membership.groups] == [(1, 4), (2, 5)]
+        await operator.wait_until_ready(READY_TIMEOUT_S)
+        await publish_round(operator, gateway)
+        assert gateway.member_generation == membership.generation
+        await check_audit(cluster, round_count=5)
+
+        # Only the voters are restored. The replica without etcd keeps running, and must not serve the past.
+        await write_backup(operator, tmp_path / "backup")
+        version, weights = await operator.fetch_model()
+        for member in membership.members:
+            cluster.kill_replica(member.name)
+        for member in membership.members:
+            config = cluster.replica_configs[member.name]
+            shutil.rmtree(config.data_directory)
+            await asyncio.to_thread(restore_replica, config, tmp_path / "backup")
+        cluster.start()
+        await operator.wait_until_ready(READY_TIMEOUT_S)
+        await revoke_serials(cluster.authority, cluster.client_config, [])
+        assert not cluster.authority.list_revoked_serials()
+        assert list(cluster.replica_configs[STORAGE_ONLY_NAME].data_directory.glob("blobs-before-*"))
+        restored_gateway = await stack.enter_async_context(await connect_gateway(cluster, find_farm(5, 6)))
+        batch, _ = await publish_round(operator, restored_gateway)
+        assert batch.base_version > version
+        assert np.allclose((await operator.fetch_model())[1][:2], weights[:2] + 0.25)
+        await check_audit(cluster, round_count=1)
