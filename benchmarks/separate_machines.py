@@ -102,9 +102,10 @@ async def run_shard(options: argparse.Namespace, stored: argparse.Namespace) -> 
         }
         testbed = dataclasses.replace(testbed, generators=pool, hosts=hosts, link_mbps=stored.link_mbps)
         if options.shard == 0:
-            rounds = await measure_scenario(testbed, scenario, stored)
+            connection, rounds = await measure_scenario(testbed, scenario, stored)
             return describe_settings(scenario, scenario.build_round_settings(stored.policy)) | {
-                "rounds": rounds
+                "connection": connection,
+                "rounds": rounds,
             }
         await connect_fleet(testbed, scenario, choose_gateway_kind(scenario, stored))
         for durations in list_durations(stored):

@@ -34,10 +34,11 @@ async def measure_wake_storm(options: argparse.Namespace) -> dict:
     partition_count = options.partitions or choose_partition_count(scenario.sensor_count, options.replicas)
     with prepare_model(scenario) as model:
         async with start_testbed(options, settings, model, partition_count) as testbed:
-            rounds = await measure_scenario(testbed, scenario, options, options.profile_dir)
+            connection, rounds = await measure_scenario(testbed, scenario, options, options.profile_dir)
             return {
                 **describe_settings(scenario, settings),
                 "partition_count": partition_count,
+                "connection": connection,
                 "earlier_rounds": rounds[:-1],
                 **rounds[-1],
                 "audit": None if options.skip_audit else await testbed.run_audit(),

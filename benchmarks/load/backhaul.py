@@ -118,6 +118,8 @@ class BackhaulLink:
         self.downlink = LinkDirection(self)
         self.lag_s = 0.0  # The longest delay of a delivery by the generator.
         self.busy_times_s = array("d")  # Disjoint (start, end) pairs: data was on its way in some direction.
+        self.connection_attempt_count = 0  # Of streams, in this period.
+        self.handshake_times_s: list[float] = []
         self._latency_s = world.gateways.backhaul_rtt_s.item(gateway) / 2
         self._scale = world.events.backhaul_scale
         self._gateway = gateway
@@ -127,6 +129,8 @@ class BackhaulLink:
         """From now on, the scenario's time 0 is the monotonic time `origin_s`."""
         self._origin_s = origin_s
         self.lag_s = 0.0
+        self.connection_attempt_count = 0
+        self.handshake_times_s = []
         self.busy_times_s = array("d")
         if self._scale.change_times_s:
             self.uplink.restart_transfers()
@@ -177,8 +181,11 @@ class _ShapedStream(Stream):
         super().close(cause)
 
     async def _open_connection(self, ssl_context: ssl.SSLContext) -> None:
+        self._link.connection_attempt_count += 1
         await self._link.exchange_handshakes()
         await super()._open_connection(ssl_context)
+        if not self.is_closed:
+            self._link.handshake_times_s.append(time.monotonic())
 
 
 class ShapedTransport(GatewayTransport):

@@ -172,10 +172,3 @@ class SharingGateway(StormGateway):
 
     def get_decoding_delay(self) -> float:
         return get_shared_versions(self.layout).decoding_s
-
-
-class FetchingGateway(SharingGateway):
-    """Every gateway fetches version 0."""
-
-    async def fetch_first_version(self) -> None:
-        await self.fetch_version()

@@ -88,6 +88,9 @@ class StormGateway(FarmGateway):
         record, self._record = self._record, RoundRecord()
         record.lag_s = max(record.lag_s, self.link.lag_s)
         record.link_busy_times_s = self.link.busy_times_s[:]
+        record.connection_attempt_count = self.link.connection_attempt_count
+        record.handshake_count = len(self.link.handshake_times_s)
+        record.connected_at_s = min(self.link.handshake_times_s, default=math.nan)
         record.version_bytes = self.fetched_bytes
         record.backhaul_bps = self.link.rate_bps
         record.sensor_count = len(self.farm.sensor_ids)
@@ -129,6 +132,9 @@ class StormGateway(FarmGateway):
     def record_update(self, sensor: int, now_s: float) -> None:
         status, blocks = self._core.view.status, self.updates.slices[sensor].tobytes()
         self._core.record_update(status.round_id, status.version, self.farm.sensor_ids[sensor], blocks)
+
+    def _get_idle_time(self) -> float:
+        return self._core.get_idle_time(time.monotonic())
 
     def _create_core(self) -> RoundCore:
         return RoundCore(

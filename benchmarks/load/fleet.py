@@ -48,23 +48,32 @@ class GatewayKind(NamedTuple):
     """A class that each generator process composes, because a composed class cannot be pickled."""
 
     bases: tuple[type[FarmGateway], ...]
-    update_source_type: type[UpdateSource] | None = None
+    attributes: dict[str, object]
 
     def create_type(self) -> type[FarmGateway]:
-        attributes = {"update_source_type": self.update_source_type} if self.update_source_type else {}
-        return type("ComposedGateway", self.bases, attributes)
+        return type("ComposedGateway", self.bases, self.attributes)
 
 
-async def connect_fleet(testbed: Testbed, scenario: Scenario, kind: type[FarmGateway] | GatewayKind) -> None:
-    """Create and connect one gateway of `kind` per gateway of `scenario`."""
+async def connect_fleet(testbed: Testbed, scenario: Scenario, kind: type[FarmGateway] | GatewayKind) -> dict:
+    """Create one gateway of `kind` per gateway of `scenario`. Return the figures of their connection."""
     started_at_s = time.monotonic()
     report_progress(f"connecting {scenario.farm_count * scenario.fleet.gateways_per_farm} gateways")
     # By descending size, so that dealing the farms out balances the generator processes.
     farms = np.argsort(-draw_farm_sizes(scenario), kind="stable").tolist()
     factory = partial(_create_gateways, scenario, kind, testbed.issue_gateway_config)
     await testbed.generators.create_actors(factory, farms)
-    await testbed.generators.call_actors(FarmGateway.connect)
-    report_progress(f"connected after {time.monotonic() - started_at_s:.0f} s")
+    report_progress(f"created after {time.monotonic() - started_at_s:.0f} s")
+    earlier_takeovers, _ = testbed.count_log_events()
+    delays_s, sizes_bytes = np.transpose(await testbed.generators.call_actors(FarmGateway.measure_connection))
+    takeovers, _ = testbed.count_log_events()
+    figures = {f"held_p{rank}_s": float(np.percentile(delays_s, rank)) for rank in (50, 90, 99, 100)}
+    figures["fetched_bytes"] = int(sizes_bytes.sum())
+    figures["takeover_count"] = (takeovers - earlier_takeovers).total()
+    if testbed.link_mbps:
+        total_bps = 1e6 * testbed.link_mbps * len(testbed.client_config.replicas)
+        figures["min_sending_s"] = 8 * figures["fetched_bytes"] / total_bps
+    report_progress(f"connected: {' '.join(f'{key}={value:.4g}' for key, value in figures.items())}")
+    return figures
 
 
 def _create_gateways(

@@ -1,6 +1,7 @@
 """What every generated gateway does: connect, follow the round, fetch versions and deliver batches."""
 
 import asyncio
+import time
 
 import numpy as np
 from blake3 import blake3
@@ -21,8 +22,6 @@ from load.updates import UpdateSource, sum_per_process
 from tests.support.scripted_gateway import ScriptedGateway
 
 REPLY_TIMEOUT_S = 60.0  # For requests that are not retried.
-# Gateways connect before the measurement. The limit is per generator process.
-_connection_slots = asyncio.Semaphore(256)
 
 
 def get_preferred_owner_url(config: ClientConfig, farm_id: str) -> str:
@@ -34,6 +33,8 @@ class GeneratedGateway(ScriptedGateway):
 
     protocol_version = messages.PROTOCOL_VERSION
     download_type = Download
+    # Gateways connect before the measurement. The limit is per generator process.
+    connection_slots = asyncio.Semaphore(256)
 
     def __init__(
         self,
@@ -50,19 +51,26 @@ class GeneratedGateway(ScriptedGateway):
         self.saved_batches: list[messages.Batch] = []
         self.fetched_bytes = 0
         self.model: CachedModel | None = None
-        self._fetcher = VersionFetcher(
-            self._send_fetch, layout, Clock(), self._get_idle_time, self.download_type
-        )
+        self._fetcher = self._create_fetcher()
+
+    def _create_fetcher(self) -> VersionFetcher:
+        return VersionFetcher(self._send_fetch, self.layout, Clock(), self._get_idle_time, self.download_type)
+
+    async def measure_connection(self) -> tuple[float, int]:
+        """Return the seconds until the gateway holds its first version, and that version's bytes."""
+        started_at_s = time.monotonic()
+        await self.connect()
+        return time.monotonic() - started_at_s, self.fetched_bytes
 
     async def connect(self) -> None:
-        async with _connection_slots:
+        async with self.connection_slots:
             self.declaration = await self.declare_profile(self.profile)
             self._watcher = asyncio.create_task(self.watch_rounds())
             await self.wait_for_status(bool)
         await self.fetch_first_version()
 
     async def fetch_first_version(self) -> None:
-        async with _connection_slots:
+        async with self.connection_slots:
             await self.fetch_version()
 
     async def wait_for_round_end(self, round_id: int) -> float:

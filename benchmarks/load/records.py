@@ -25,6 +25,9 @@ class RoundRecord:
     offer_count: int = 0
     early_offer_count: int = 0  # Received before the opening.
     hand_over_count: int = 0
+    connection_attempt_count: int = 0  # Of streams.
+    handshake_count: int = 0  # Those attempts that succeeded.
+    connected_at_s: float = math.nan  # The first of them.
     is_announced: bool = False  # Whether the gateway knew of the round before its opening.
     lag_s: float = 0.0  # The longest delay of a timer.
     backhaul_bps: float = 0.0
@@ -36,6 +39,7 @@ class RoundRecord:
 
     def shift_times(self, offset_s: float) -> None:
         self.version_fetched_at_s += offset_s
+        self.connected_at_s += offset_s
         np.asarray(self.link_busy_times_s)[:] += offset_s
         for rows in (self.report_rows, self.batch_rows):
             np.asarray(rows).reshape(-1, 3)[:, :2] += offset_s

@@ -22,6 +22,7 @@ from load.links import RateLimiter, drop_generator_packets, drop_peer_packets
 RESTART_DELAY_S = 10.0
 THROTTLE_PERIOD_S = 0.1
 READY_TIMEOUT_S = 300.0
+MIN_START_S = 2.0  # Of a replica. By then, a power cut that is late has begun.
 LOG_EVENTS = ("ownership_acquired", "commits_interrupted")
 # The last updates come in one burst, and a fault at the `quorum` must precede the publication.
 QUORUM_FRACTIONS = {"quorum": 0.9, "publication": math.inf}
@@ -36,8 +37,9 @@ FAULT_KINDS = {
     "cut": "drop the packets between the gateways and the replica",
     "peer-cut": "drop the packets between the replica and one other",
     "rolling-restart": "stop and start each replica in turn, once all are ready",
+    "return": "start half of the gateways, which were off and hold version 0",
 }
-CLUSTER_WIDE_KINDS = ("power-cut", "rolling-restart")
+CLUSTER_WIDE_KINDS = ("power-cut", "rolling-restart", "return")
 LINK_KINDS = ("cut", "peer-cut", "slow-link")
 
 
@@ -100,6 +102,8 @@ def check_faults(options: argparse.Namespace) -> None:
     for fault in options.faults:
         if fault.kind in LINK_KINDS and not options.link_mbps:
             raise InputError(f"--{fault.kind}-after requires --link-mbps")
+        if fault.kind == "return" and fault.quorum_fraction:
+            raise InputError("--return-after requires a number of seconds")
         if fault.after_s < -options.lead:
             raise InputError(f"--{fault.kind}-after={fault.after_s:g} precedes --lead={options.lead:g}")
 
@@ -114,6 +118,18 @@ async def wait_for_fault_time(
         if fraction >= fault.quorum_fraction or (fraction and status.phase.has_ended):
             return
         await asyncio.sleep(1.0 if fraction < 0.4 else 0.1)
+
+
+async def measure_restart(
+    operator: OperatorClient, fault: ReplicaFault | None, opening_s: float, outage_s: float
+) -> float | None:
+    """After a power cut at a stated time, return the seconds from the replicas' start until all are ready."""
+    if fault is None or fault.kind != "power-cut" or fault.quorum_fraction:
+        return None
+    start_s = opening_s + fault.after_s + outage_s
+    await asyncio.sleep(start_s + MIN_START_S - time.monotonic())
+    await operator.wait_until_ready(READY_TIMEOUT_S)
+    return time.monotonic() - start_s
 
 
 class FaultInjector:

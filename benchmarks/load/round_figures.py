@@ -9,7 +9,10 @@ import numpy as np
 from joulefed.protocol.operator import RoundSummary
 from load.records import PeriodTraffic, RoundRecord
 
-SUMMED_KEYS = ("late_update_count", "batch_count", "offer_count", "early_offer_count", "hand_over_count")
+SUMMED_KEYS = (
+    *("late_update_count", "batch_count", "offer_count", "early_offer_count", "hand_over_count"),
+    *("connection_attempt_count", "handshake_count"),
+)
 
 
 def compute_round_figures(summary: RoundSummary, records: Sequence[RoundRecord], opening_s: float) -> dict:
@@ -47,6 +50,7 @@ def compute_round_figures(summary: RoundSummary, records: Sequence[RoundRecord],
         "started_jobs_per_update": sum(record.job_count for record in records) / summary.update_count,
         "request_count": sum(record.report_count + record.batch_count for record in records),
         **{key: sum(getattr(record, key) for record in records) for key in SUMMED_KEYS},
+        **_describe_reconnection(records, opening_s),
         "generator_lag_s": max(record.lag_s for record in records),
         "generator_lag_p50_s": float(np.median([record.lag_s for record in records])),
         "answered_check_ins_by_second": np.bincount(check_in_times_s[:, 1].clip(0).astype(int)).tolist(),
@@ -64,6 +68,12 @@ def summarize_traffic(traffics: Sequence[PeriodTraffic]) -> dict[str, float]:
         "uploading_gateway_count": int(np.count_nonzero(batch_counts)),
         "max_gateway_batch_count": int(batch_counts.max()),
     }
+
+
+def _describe_reconnection(records: Sequence[RoundRecord], opening_s: float) -> dict[str, float]:
+    """Return when the gateways that opened a stream during the round had their first."""
+    times_s = [record.connected_at_s - opening_s for record in records if record.handshake_count]
+    return {f"connected_p{rank}_s": float(np.percentile(times_s, rank)) for rank in (50, 99) if times_s}
 
 
 def _list_item_times(arrays: Iterable[Sequence[float]]) -> np.ndarray:

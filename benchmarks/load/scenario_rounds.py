@@ -20,12 +20,13 @@ from joulefed.simulation.experiment import run_policy
 from joulefed.simulation.world.model import World
 from joulefed.simulation.world.scenario import EventKind, Scenario
 from load.command_line import parse_count, parse_duration, report_progress
-from load.dense_gateway import FetchingGateway, PooledNormalUpdates, SharingGateway
+from load.dense_gateway import PooledNormalUpdates, SharingGateway
 from load.farm_round import StormGateway
 from load.farms import is_dense, scale_reference_fleet
 from load.fleet import GatewayKind, connect_fleet
 from load.gateway_events import EventfulGateway
 from load.replica_faults import add_fault_options, check_faults
+from load.returning_gateways import NewGateway, ReturningGateway
 from load.storm import PhaseDurations, measure_round
 from load.testbed import READY_TIMEOUT_S, AbandonedRoundError, Testbed
 from load.time_table import format_time_table
@@ -44,7 +45,7 @@ def add_scenario_options(parser: argparse.ArgumentParser, round_count: int, idle
     parser.add_argument("--batch-interval", type=parse_duration, help="seconds; default: as in cluster init")
     parser.add_argument("--incompressible", action="store_true", help="send normal values at 4 bits")
     parser.add_argument(
-        "--fetch-first-copy", action="store_true", help="every gateway downloads version 0 of a dense model"
+        "--fetch-first-copy", action="store_true", help="all gateways connect at once, and download version 0"
     )
     add_fault_options(parser)
     parser.add_argument("--explain", action="store_true", help="add each round's explanation")
@@ -90,15 +91,26 @@ def choose_gateway_kind(scenario: Scenario, options: argparse.Namespace) -> Gate
     bases: list[type[StormGateway]] = []
     if any(event.kind not in (EventKind.HARVEST_SCALE, EventKind.DRAIN) for event in scenario.event):
         bases.append(EventfulGateway)
+    attributes: dict[str, object] = {}
+    faults = enumerate(options.faults, options.rounds - len(options.faults))
+    return_delays_s = {index: fault.after_s for index, fault in faults if fault.kind == "return"}
+    if return_delays_s:
+        bases.append(ReturningGateway)
+        attributes["return_delays_s"] = return_delays_s
+    if options.fetch_first_copy:
+        bases.append(NewGateway)
     if is_dense(scenario):
-        bases.append(FetchingGateway if options.fetch_first_copy else SharingGateway)
-    normal_type = PooledNormalUpdates if is_dense(scenario) else NormalUpdates
-    return GatewayKind((*bases, StormGateway), normal_type if options.incompressible else None)
+        bases.append(SharingGateway)
+    if options.incompressible:
+        attributes["update_source_type"] = PooledNormalUpdates if is_dense(scenario) else NormalUpdates
+    return GatewayKind((*bases, StormGateway), attributes)
 
 
 def list_durations(options: argparse.Namespace) -> list[PhaseDurations]:
     """The idle time is measured after the last round without a fault."""
-    durations = [PhaseDurations(options.lead, options.settle)] * options.rounds
+    durations = [
+        PhaseDurations(options.lead, options.settle, outage_s=options.power_cut_duration)
+    ] * options.rounds
     healthy_count = options.rounds - len(options.faults)
     if healthy_count and options.idle:
         durations[healthy_count - 1] = PhaseDurations(
@@ -142,13 +154,13 @@ async def _wait_for_recovery(testbed: Testbed, reconnection_s: float) -> None:
 
 async def measure_scenario(
     testbed: Testbed, scenario: Scenario, options: argparse.Namespace, profile_directory: Path | None = None
-) -> list[dict]:
-    """Connect the fleet, and return the figures of each round. Each fault applies to one of the last."""
+) -> tuple[dict, list[dict]]:
+    """Return the figures of connecting the fleet, and those of each round."""
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
         simulation = (
             None if options.skip_limit else executor.submit(_simulate_delays, scenario, options.policy)
         )
-        await connect_fleet(testbed, scenario, choose_gateway_kind(scenario, options))
+        connection = await connect_fleet(testbed, scenario, choose_gateway_kind(scenario, options))
         delays_s = await asyncio.wrap_future(simulation) if simulation else [(None, None)] * options.rounds
     rounds = []
     faults = [None] * (options.rounds - len(options.faults)) + options.faults
@@ -173,7 +185,7 @@ async def measure_scenario(
             await testbed.operator.wait_until_ready(READY_TIMEOUT_S)
             if index + 1 < options.rounds:
                 await _wait_for_recovery(testbed, options.recovery)
-    return rounds
+    return connection, rounds
 
 
 def describe_settings(scenario: Scenario, settings: RoundSettings) -> dict:

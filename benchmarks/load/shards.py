@@ -29,7 +29,7 @@ async def connect_shards(address: tuple[str, int], secret: bytes, index: int, co
 class ShardedPool:
     """Replaces a `GeneratorPool`. Every shard makes the same calls, and shard 0 gets the results of all.
 
-    Shard 0 sends the others only each round's id and opening time.
+    Shard 0 sends the others only each round's id and opening time, and when to connect.
     """
 
     def __init__(self, pool: GeneratorPool, index: int, count: int, connections: list[Connection]) -> None:
@@ -39,7 +39,14 @@ class ShardedPool:
         self._connections = connections
 
     async def create_actors(self, factory: Callable[[list], list], specifications: list) -> None:
+        """Return on all shards at once, so that their gateways connect together."""
         await self._pool.create_actors(factory, specifications[self._index :: self._count])
+        await self.measure_usage()
+        for connection in self._connections:
+            if self._index:
+                await asyncio.to_thread(connection.recv)
+            else:
+                connection.send(None)
 
     async def measure_usage(self) -> list[tuple[float, int]]:
         return await self._gather_results(self._pool.measure_usage())

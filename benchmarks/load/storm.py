@@ -9,7 +9,7 @@ from typing import NamedTuple
 from load.command_line import report_progress
 from load.farm_round import StormGateway
 from load.period import PeriodMeter
-from load.replica_faults import ReplicaFault, wait_for_fault_time
+from load.replica_faults import ReplicaFault, measure_restart, wait_for_fault_time
 from load.round_figures import compute_round_figures, summarize_traffic
 from load.testbed import OPENING_DELAY_S, AbandonedRoundError, Testbed
 from load.time_table import compute_time_table
@@ -22,6 +22,7 @@ PROGRESS_KEYS = (
     *("idle_core_count", "period_cpu_s", "jobs_per_update"),
     *("peak_rss_bytes", "request_count", "batch_count", "check_in_count", "early_offer_count"),
     *("hand_over_count", "generator_cpu_s", "generator_lag_s"),
+    *("ready_after_s", "connection_attempt_count", "handshake_count", "connected_p50_s", "connected_p99_s"),
 )
 DEFERRED_REPORT_TIMEOUT_S = 150.0
 
@@ -30,6 +31,7 @@ class PhaseDurations(NamedTuple):
     lead_s: float = OPENING_DELAY_S  # From scheduling the round until it opens.
     settle_s: float = 0.0  # After the round, for the deferred work. Unless it is 0, every report is awaited.
     idle_s: float = 0.0
+    outage_s: float = 0.0  # Of a power cut.
 
     @property
     def report_timeout_s(self) -> float:
@@ -70,11 +72,13 @@ async def measure_round(
             with meter.measure_phase("before_opening"):
                 round_id, opening_s = await testbed.schedule_round(durations.lead_s)
                 run = asyncio.gather(
-                    generators.call_actors(gateway_type.run_round, round_id, opening_s), inject_fault()
+                    generators.call_actors(gateway_type.run_round, round_id, opening_s),
+                    inject_fault(),
+                    measure_restart(testbed.operator, fault, opening_s, durations.outage_s),
                 )
                 await asyncio.sleep(opening_s - time.monotonic())
             with meter.measure_phase("round"):
-                records, fault_delay_s = await run
+                records, fault_delay_s, ready_after_s = await run
             with meter.measure_phase("after_round"):
                 traffics, _ = await asyncio.gather(
                     generators.call_actors(gateway_type.finish_period, durations.report_timeout_s),
@@ -93,6 +97,7 @@ async def measure_round(
     fault_figures = {
         "fault": fault and fault.kind,
         "fault_delay_s": fault_delay_s,
+        "ready_after_s": ready_after_s,
         "faulty_replica": ", ".join(faulty_replicas) or None,
         "failed_replica": failed_replica,
         "owners_before": list(status.owners),
