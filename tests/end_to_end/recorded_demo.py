@@ -69,9 +69,9 @@ def install_wrappers(directory: Path) -> None:
         is_holding |= isinstance(reply, Accepted) and request.round_id == HELD_ROUND_ID
         return reply
 
-    def record_update(self, round_id, base_version, sensor_id, update, times_s):
+    def record_update(self, round_id, base_version, sensor_id, update, *arguments):
         append_record(directory, "update", round_id, sensor_id, update)
-        add_update(self, round_id, base_version, sensor_id, update, times_s)
+        add_update(self, round_id, base_version, sensor_id, update, *arguments)
 
     def record_request(self, sensor, request):
         if MARKER in encode_payload(request):

@@ -5,9 +5,11 @@ from datetime import tzinfo
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from joulefed.csv_files.time_zones import parse_zone_option
+from joulefed.protocol.models import LabelKind
 
 DEFAULT_SENSOR_DIRECTORY = Path("sensors")
 
@@ -44,6 +46,22 @@ TimeZoneOption = Annotated[
         parser=_parse_time_zone,
         metavar="ZONE",
         help="Of times for which the file states no zone: Europe/Berlin or UTC-8. Default: the local one.",
+    ),
+]
+
+
+def _parse_label_kind(text: str) -> str:
+    try:
+        return str(msgspec.convert(text, LabelKind))
+    except msgspec.ValidationError as error:
+        message = f"{text!r} is not a lowercase letter and up to 31 of a-z, 0-9, _ and -"
+        raise typer.BadParameter(message) from error
+
+
+LabelKindOption = Annotated[
+    str,
+    typer.Option(
+        "--kind", parser=_parse_label_kind, metavar="KIND", help="The kind of label, such as frost."
     ),
 ]
 

@@ -75,7 +75,11 @@ def check_jobs(config: GatewayConfig) -> list[Finding]:
     faults = read_faults(config.data_directory)
     return [
         Finding("jobs", severity, faults[peer].error, faults[peer].fix)
-        for peer, severity in (("trainer", Severity.FAILED), ("updates", Severity.WARNING))
+        for peer, severity in (
+            ("trainer", Severity.FAILED),
+            ("models", Severity.FAILED),
+            ("updates", Severity.WARNING),
+        )
         if peer in faults
     ]
 

@@ -3,7 +3,7 @@
 import math
 import re
 from pathlib import Path
-from typing import Annotated, ClassVar, Literal
+from typing import Annotated, ClassVar, Literal, NamedTuple
 
 from msgspec import Meta, field
 
@@ -12,10 +12,12 @@ from joulefed.learning.labels import DEFAULT_LABEL_EPSILON, LabelEpsilon
 from joulefed.learning.noise import DEFAULT_SIGNAL_RATIO, SignalRatio
 from joulefed.protocol.fields import Count, Name, NonNegative, Positive, PositiveCount
 from joulefed.protocol.membership import MAX_PORT, format_url
-from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM, GatewayProfile
+from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM, CatalogEntry, GatewayProfile
+from joulefed.protocol.models import DEFAULT_LABEL_KIND, DEFAULT_MODEL_ID, DEFAULT_MODEL_NAME, LabelKind
 from joulefed.protocol.settings import ModelSettings, Settings
 
 MAX_CORE_COUNT = 1024
+MODEL_DIRECTORY_NAME = "models"  # In `data_directory`, with one directory per added model.
 MAX_READINGS_BYTES = 2**24
 DEFAULT_TOPICS = ("application/+/device/+/event/up", "v3/+/devices/+/up")  # ChirpStack, The Things Stack.
 Port = Annotated[int, Meta(ge=0, le=MAX_PORT)]  # 0 selects a free port.
@@ -58,8 +60,24 @@ class MqttSettings(Settings, frozen=True, kw_only=True):
         return self.port or (8883 if self.authority else 1883)
 
 
+class ModelConfig(NamedTuple):
+    """One model on one gateway."""
+
+    model_id: int
+    name: str
+    label_kind: str
+    settings: ModelSettings
+    directory: Path  # Of its versions.
+    farm_id: str
+    adds_noise: bool
+
+    @property
+    def is_default(self) -> bool:
+        return self.model_id == DEFAULT_MODEL_ID
+
+
 class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
-    """`farm_id` and `gateway_id` are those of the certificate, and `model` is that of the cluster."""
+    """`farm_id` and `gateway_id` are those of the certificate, and `model` is the cluster's `default`."""
 
     # Release 0.4.0 refuses a bundle that has these keys.
     omitted_defaults: ClassVar = (
@@ -74,7 +92,10 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     gateway_id: Name
     data_directory: Path
     model: ModelSettings = ModelSettings()
+    # The farm allows a trainer of an added model by putting its module there.
+    trainer_directory: Path | None = None
     label_epsilon: LabelEpsilon = DEFAULT_LABEL_EPSILON  # Of later observations (docs/reference/privacy.md).
+    label_epsilons: dict[LabelKind, LabelEpsilon] | None = None  # Of further kinds of label.
     update_signal_ratio: SignalRatio = DEFAULT_SIGNAL_RATIO  # Of a custom model's batches, to their noise.
     # A formal bound on all that the farm's batches reveal. Off by default, because training ends when it is
     # spent. Set it where a contract or a law asks for differential privacy (journal/update-noise.md).
@@ -107,12 +128,53 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if math.isfinite(self.update_epsilon) and not self.adds_noise:
             raise ValueError(f"update_epsilon={self.update_epsilon:g} applies only to a custom model.trainer")
+        if DEFAULT_LABEL_KIND in (self.label_epsilons or {}):
+            raise ValueError(f"label_epsilons has the kind {DEFAULT_LABEL_KIND!r}: set label_epsilon instead")
+
+    def get_label_epsilon(self, kind: str) -> float:
+        """An unlisted kind follows a `label_epsilon` below the default, but not an opt-out."""
+        if kind == DEFAULT_LABEL_KIND:
+            return self.label_epsilon
+        return (self.label_epsilons or {}).get(kind, min(self.label_epsilon, DEFAULT_LABEL_EPSILON))
+
+    def get_trainer_directory(self) -> Path:
+        return self.trainer_directory or self.data_directory / "trainers"
+
+    def describe_model(self, entry: CatalogEntry) -> ModelConfig:
+        if entry.model_id == DEFAULT_MODEL_ID:
+            return self.default_model
+        settings = ModelSettings(
+            trainer=entry.trainer,
+            parameter_count=entry.layout.block_count * entry.layout.block_size,
+            block_size=entry.layout.block_size,
+        )
+        directory = self.data_directory / MODEL_DIRECTORY_NAME / entry.name
+        adds_noise = self._needs_noise(settings)
+        return ModelConfig(
+            entry.model_id, entry.name, entry.label_kind, settings, directory, self.farm_id, adds_noise
+        )
+
+    def _needs_noise(self, settings: ModelSettings) -> bool:
+        """The built-in model gets only a day's wet hours and mean temperature, so it needs no noise."""
+        has_limit = math.isfinite(self.update_signal_ratio) or math.isfinite(self.update_epsilon)
+        return has_limit and settings.trainer != ModelSettings().trainer
+
+    @property
+    def default_model(self) -> ModelConfig:
+        return ModelConfig(
+            DEFAULT_MODEL_ID,
+            DEFAULT_MODEL_NAME,
+            DEFAULT_LABEL_KIND,
+            self.model,
+            self.data_directory,
+            self.farm_id,
+            self.adds_noise,
+        )
 
     @property
     def adds_noise(self) -> bool:
-        """The built-in model gets only a day's wet hours and mean temperature, so it needs no noise."""
-        has_limit = math.isfinite(self.update_signal_ratio) or math.isfinite(self.update_epsilon)
-        return has_limit and self.model.trainer != ModelSettings().trainer
+        """Whether the default model's batches get noise."""
+        return self._needs_noise(self.model)
 
     @property
     def profile(self) -> GatewayProfile:

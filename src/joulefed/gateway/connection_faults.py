@@ -35,6 +35,7 @@ class FaultCause(StrEnum):
     UNKNOWN_GAUGE = "unknown_gauge"
     JOBS_FAILING = "jobs_failing"
     HEAVY_CLIPPING = "heavy_clipping"
+    MODEL_UNAVAILABLE = "model_unavailable"
 
 
 class ConnectionFault(msgspec.Struct, frozen=True):

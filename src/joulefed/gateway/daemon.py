@@ -4,7 +4,6 @@ import asyncio
 from contextlib import AsyncExitStack, closing
 from dataclasses import replace
 
-import numpy as np
 import structlog
 
 from joulefed.client.versions import CachedModel
@@ -14,7 +13,7 @@ from joulefed.gateway.backhaul.declarations import Declarer
 from joulefed.gateway.backhaul.delivery import UpdateDelivery
 from joulefed.gateway.backhaul.meter import MeteredBackhaul
 from joulefed.gateway.backhaul.reports import ReportSender
-from joulefed.gateway.backhaul.round_tracker import RoundTracker
+from joulefed.gateway.backhaul.round_tracker import ModelView, RoundTracker
 from joulefed.gateway.backhaul.sealing import BatchSealer
 from joulefed.gateway.coap.authentication import ProtectedSite, UnprotectedSite
 from joulefed.gateway.coap.listener import open_listener
@@ -22,18 +21,16 @@ from joulefed.gateway.coap.resources import SensorResources
 from joulefed.gateway.config import GatewayConfig, Transport
 from joulefed.gateway.health import HealthMonitor
 from joulefed.gateway.hooks import Backhaul, GatewayHooks
-from joulefed.gateway.jobs.job_labels import Farm, JobLabels
-from joulefed.gateway.jobs.job_pool import JobPool
+from joulefed.gateway.jobs.job_labels import Farm
+from joulefed.gateway.jobs.model_runner import SharedServices
+from joulefed.gateway.jobs.model_set import ModelSet
 from joulefed.gateway.jobs.scoring import Scorer
 from joulefed.gateway.jobs.service import SensorService
-from joulefed.gateway.jobs.validation import Validator
 from joulefed.gateway.metrics import GatewayMetrics
 from joulefed.gateway.mqtt.sensors import MqttSensors
 from joulefed.gateway.mqtt.subscriber import SessionFile, UplinkSubscriber
 from joulefed.gateway.store.database import StorageError
-from joulefed.gateway.store.farm_store import FarmStore, LabelKeyState, SensorRecord
-from joulefed.gateway.store.kept_versions import KeptVersions, Selection
-from joulefed.gateway.store.model_cache import ModelCache
+from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.gateway.store.outbox import Outbox
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.isolation.trainer import load_isolated_trainer
@@ -59,30 +56,21 @@ class Gateway:
         )
         backhaul = meter = MeteredBackhaul(backhaul, clock)
         rounds = RoundTracker(backhaul, clock, config.gateway_id, config.profile, config.farm_id)
-        declarer = Declarer(backhaul, rounds, config.model, config.profile)
-        models = ModelCache(config.data_directory, config.model, backhaul, rounds, clock, hooks)
-        reports = ReportSender(backhaul, rounds, declarer, clock)
+        default_view = ModelView(rounds, backhaul, config.default_model)
         sealer = BatchSealer(config, self.readings.wall_clock.get_unix_time)
-        declarer.withholds_results = sealer.is_formal
-        delivery = UpdateDelivery(backhaul, rounds, clock, sealer)
-        delivery.on_sealed = self._declare_obstacle
-        jobs = JobPool(self.trainer, rounds, clock, models, delivery, reports, hooks)
+        declarer = Declarer(backhaul, default_view, config.profile, sealer.is_formal)
+        reports = ReportSender(backhaul, rounds, declarer, clock)
+        delivery = UpdateDelivery(backhaul, default_view, clock, sealer)
+        cores = asyncio.Semaphore(config.core_count)
+        services = SharedServices(
+            config, clock, backhaul, hooks, self.readings, rounds, declarer, reports, delivery, cores, {}
+        )
+        self.models = ModelSet(services, default_view)
+        default = self.models.default
         self._config = config
-        self._labels = JobLabels(config, self.trainer, declarer.set_label_policy)
-        declarer.on_key_answer = self._record_key_answer
-        declarer.is_key_new = self._labels.is_key_new
+        self._labels = default.labels
         self._service = SensorService(
-            config,
-            self.trainer,
-            clock,
-            self.readings,
-            rounds,
-            declarer,
-            models,
-            reports,
-            jobs,
-            delivery,
-            self._labels,
+            config, clock, self.readings, rounds, declarer, reports, delivery, self.models
         )
         uses_likelihood = config.model.is_validated and accepts_randomized_labels(self.trainer)
         self._scorer = Scorer(
@@ -90,25 +78,18 @@ class Gateway:
             self._labels,
             self.readings,
             rounds,
-            models,
-            declarer,
+            default.cache,
+            default.declared,
             uses_likelihood,
             sealer.adds_noise,
         )
-        self._versions = KeptVersions(config.data_directory, config.model, backhaul, rounds, clock, models)
-        self._validator = Validator(
-            config.farm_id,
-            self.trainer,
-            self._labels,
-            self.readings,
-            rounds,
-            self._versions,
-            declarer,
-            clock,
-            config.adds_noise,
-        )
+        default.on_key_change = self._scorer.record_reload
         self._health = HealthMonitor(config, self.readings.wall_clock, rounds, declarer)
-        self._health.signal_ratio = sealer.signal_ratio
+        self._health.get_signal_ratio = lambda: (
+            sealer.signal_ratio
+            if any(runner.config.adds_noise for runner in self.models.list_runners())
+            else None
+        )
         self._health.estimate_link = meter.estimate_link
         self.is_listening = asyncio.Event()  # Does not depend on the backhaul.
         self.metrics = GatewayMetrics(
@@ -124,8 +105,9 @@ class Gateway:
         self._protected_site = ProtectedSite(resources)
         self._health.fault_sources["sensors"] = self._protected_site.find_fault
         self._health.fault_sources["check_ins"] = self._service.faults.find_fault
-        self._health.fault_sources["trainer"] = jobs.find_fault
-        self._health.fault_sources["updates"] = jobs.clipper.find_fault
+        self._health.fault_sources["trainer"] = default.jobs.find_fault
+        self._health.fault_sources["models"] = self.models.find_fault
+        self._health.fault_sources["updates"] = self.models.find_clipping_fault
         self._unprotected_site = UnprotectedSite(resources)
         self.uris: dict[Transport, str] = {}  # Complete once `is_listening` is set.
         self.unprotected_uris: dict[Transport, str] = {}
@@ -138,17 +120,8 @@ class Gateway:
 
     @property
     def model(self) -> CachedModel | None:
-        """The newest blocks that the gateway holds, from its disk until the first fetch."""
-        return self._service.models.model
-
-    @property
-    def selection(self) -> Selection:
-        return self._versions.selection
-
-    @property
-    def confirmed_version(self) -> int | None:
-        """The highest version known, or None until the cluster has answered in this run."""
-        return self._service.rounds.min_version if self.is_declared.is_set() else None
+        """The default model's newest blocks, from the gateway's disk until the first fetch."""
+        return self.models.default.cache.model
 
     def set_profile(self, profile: GatewayProfile) -> None:
         """Declare `profile`. Assigned jobs go on, and the pool keeps its configured `core_count`."""
@@ -157,16 +130,13 @@ class Gateway:
     def set_farm(self, farm: Farm) -> None:
         """Serve `farm` until `farm.sqlite` next changes."""
         sensors = [sensor for sensor in farm.sensors if self._check_blocks(sensor)]
-        self._labels.set_farm(replace(farm, sensors=sensors))
-        self._declare_obstacle()
+        self.models.default.set_farm(replace(farm, sensors=sensors))
         self._scorer.record_reload()
         coap_sensors = [sensor for sensor in sensors if not sensor.is_mqtt]
         self._protected_site.set_sensors(coap_sensors)
         self._unprotected_site.set_sensors(coap_sensors)
         if self._subscriber:
             self._subscriber.set_sensors(sensor.sensor_id for sensor in sensors if sensor.is_mqtt)
-        blocks = np.frombuffer(b"".join({sensor.blocks for sensor in sensors}), BLOCK_DTYPE)
-        self._service.models.require_blocks(np.unique(blocks))
         block_count = max((len(sensor.blocks) for sensor in sensors), default=0) // BLOCK_DTYPE.itemsize
         self._service.declarer.set_sensors(len(sensors), block_count * self._config.model.block_size)
 
@@ -216,6 +186,7 @@ class Gateway:
             tasks.create_task(self._health.watch_machine())
             tasks.create_task(self.readings.flush_periodically())
             tasks.create_task(self._scorer.report_scores(store.scores))
+            tasks.create_task(self.models.run_models())  # Forecasts need their trainers without a backhaul.
             if self._subscriber:
                 tasks.create_task(self._subscriber.receive_uplinks())
             await self.is_declared.wait()  # The coordinator has now accepted the model layout.
@@ -224,23 +195,20 @@ class Gateway:
                 logger.error(
                     "waiting_for_stored_version",
                     version=service.rounds.min_version,
-                    fix="if this is a new cluster, stop the gateway and delete model*.bin and outbox.sqlite*",
+                    fix="if this is a new cluster, stop the gateway and delete model* and outbox.sqlite*",
                 )
             tasks.create_task(service.rounds.watch_rounds())
-            tasks.create_task(service.models.fetch_versions())
-            tasks.create_task(self._versions.follow_terms())
-            if self._config.model.is_validated:
-                tasks.create_task(self._validator.report_validations())
             tasks.create_task(service.delivery.deliver_batches(outbox))
-            tasks.create_task(service.jobs.run_jobs(self._config.core_count))
+            tasks.create_task(service.queue_deferred_uploads())
             tasks.create_task(MqttSensors(service).run_rounds())
 
     async def _reload_farm(self, store: FarmStore, loaded_version: int) -> None:
         while True:
             await asyncio.sleep(RELOAD_INTERVAL_S)
             try:
-                await asyncio.to_thread(self._labels.save_uses)
-                await self._labels.save_key_answer(store)
+                for runner in self.models.list_runners():
+                    await asyncio.to_thread(runner.labels.save_uses)
+                    await runner.labels.save_key_answer(store)
                 # A write of scores holds the connection for as long as it waits for an import.
                 if (data_version := await asyncio.to_thread(store.read_data_version)) != loaded_version:
                     self.set_farm(await asyncio.to_thread(self._labels.load_farm, store))
@@ -251,17 +219,6 @@ class Gateway:
                     loaded_version = -1  # A commit of this connection leaves the version unchanged.
             except StorageError as error:
                 logger.error("farm_not_reloaded", error=str(error))
-
-    def _record_key_answer(self, state: LabelKeyState) -> None:
-        if self._labels.record_key_answer(state):
-            self._scorer.record_reload()
-
-    def _declare_obstacle(self) -> None:
-        """Tell the operator if the noise's rules leave no plot that may train."""
-        sealer = self._service.delivery.sealer
-        histories = map(self._labels.get_training_history, self.farm.observations)
-        obstacles = {sealer.find_obstacle(history.times_s) for history in histories}
-        self._service.declarer.set_obstacle(obstacles.pop() if len(obstacles) == 1 else None)
 
     def _check_blocks(self, sensor: SensorRecord) -> bool:
         try:

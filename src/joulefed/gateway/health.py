@@ -45,7 +45,7 @@ class HealthMonitor:
     ) -> None:
         self.fault_sources: dict[str, Callable[[], ConnectionFault | None]] = {}  # By peer.
         self.estimate_link: Callable[[], tuple[float | None, float] | None] = lambda: None
-        self.signal_ratio: float | None = None
+        self.get_signal_ratio: Callable[[], float | None] = lambda: None
         self._stored_faults = read_faults(config.data_directory)
         self._config = config
         self._wall_clock = wall_clock
@@ -120,7 +120,7 @@ class HealthMonitor:
             backhaul_bps,
             backhaul_rtt_s,
             member_generation=membership.generation,
-            signal_ratio=self.signal_ratio,
+            signal_ratio=self.get_signal_ratio(),
             is_clipping=clipping_fault is not None and not self._declarer.withholds_results,
         )
 

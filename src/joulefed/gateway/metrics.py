@@ -39,7 +39,7 @@ class GatewayMetrics(Collector):
             _PREFIX + "label_policy", "1 for the labels that jobs get.", labels=["policy"]
         )
         for policy in LabelPolicy:
-            policies.add_metric([policy], policy is self.service.declarer.label_policy)
+            policies.add_metric([policy], policy is self.service.declarer.default.label_policy)
         yield policies
         jobs = GaugeMetricFamily(
             _PREFIX + "last_jobs", "Sensors by the state of their last job.", labels=["state"]
@@ -58,6 +58,23 @@ class GatewayMetrics(Collector):
             for cause in FaultCause:
                 faults.add_metric([peer, cause], fault is not None and fault.cause is cause)
         yield faults
+        yield from self._collect_added_models()
+
+    def _collect_added_models(self) -> Iterator[GaugeMetricFamily]:
+        models = self.service.models
+        versions = GaugeMetricFamily(
+            _PREFIX + "added_model_version", "The version that jobs train on.", labels=["model"]
+        )
+        for runner in models.added.values():
+            if runner.cache.model:
+                versions.add_metric([runner.config.name], runner.cache.model.version)
+        yield versions
+        faults = GaugeMetricFamily(
+            _PREFIX + "added_model_fault", "1 for why a model gets no jobs.", labels=["model", "cause"]
+        )
+        for name, error in models.errors.items():
+            faults.add_metric([name, error.fault], 1)
+        yield faults
 
     def _list_samples(self) -> Iterator[tuple[str, str, float]]:
         service, farm = self.service, self.service.labels.farm
@@ -68,7 +85,7 @@ class GatewayMetrics(Collector):
             "Observations for jobs.",
             sum(len(rows.times_s) for rows in farm.observations.values()),
         )
-        yield "unfinished_jobs", "Queued or running offloads.", service.jobs.count_unfinished_jobs(round_id)
+        yield "unfinished_jobs", "Queued or running offloads.", service.count_unfinished_jobs(round_id)
         if service.delivery.sealer.is_formal:
             spent_ratio = service.delivery.sealer.spent_fraction
             yield "privacy_budget_spent_ratio", "Spent fraction of the formal budget.", spent_ratio
@@ -83,8 +100,8 @@ class GatewayMetrics(Collector):
             overdue_s = max(-service.rounds.get_time_to_next_round(), 0.0)
             yield "round_id", "The newest round that the gateway has heard of.", round_id
             yield "round_overdue_seconds", "Time since it should have heard of the next one.", overdue_s
-        if service.models.model:
-            yield "model_version", "The version that jobs train on.", service.models.model.version
+        if model := service.models.default.cache.model:
+            yield "model_version", "The version that the default model's jobs train on.", model.version
         if self.scorer.scores:
             week = self.scorer.scores.week
             yield "scored_observations", "Observations in the reported loss.", week.observation_count

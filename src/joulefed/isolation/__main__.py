@@ -11,8 +11,15 @@ from multiprocessing.connection import Connection
 from typing import Any
 
 from joulefed.isolation.call_timer import CallTimeout, CallTimer
-from joulefed.isolation.loading import load_trainer
-from joulefed.isolation.process import IMPORT_NOTICE, LOAD_METHOD_NAME, PICKLE_PROTOCOL, Call, Failure
+from joulefed.isolation.loading import describe_trainer, load_trainer
+from joulefed.isolation.process import (
+    DESCRIBE_METHOD_NAME,
+    IMPORT_NOTICE,
+    LOAD_METHOD_NAME,
+    PICKLE_PROTOCOL,
+    Call,
+    Failure,
+)
 
 
 class _TrainerHost:
@@ -38,8 +45,12 @@ class _TrainerHost:
 
     def _call_method(self, call: Call) -> Any:
         if call.method_name == LOAD_METHOD_NAME:
-            self._trainer = load_trainer(*call.arguments)
+            settings, *directories = call.arguments
+            sys.path[:0] = map(str, directories)
+            self._trainer = load_trainer(settings)
             return None
+        if call.method_name == DESCRIBE_METHOD_NAME:
+            return describe_trainer(self._trainer)
         return getattr(self._trainer, call.method_name)(*call.arguments)
 
 

@@ -1,14 +1,19 @@
 """Importing the trainer that the settings name into this process."""
 
+import os
 import pkgutil
+from pathlib import Path
 
 from joulefed.errors import InputError
 from joulefed.learning.disease import DiseaseTrainer
 from joulefed.learning.job_context import get_hyperparameter_defaults
+from joulefed.learning.labels import accepts_randomized_labels
 from joulefed.learning.metrics import get_metric_ranges
 from joulefed.learning.plausibility import get_channel_ranges
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.settings import ModelSettings
+
+OPTIONAL_METHOD_NAMES = ("fit_corrections", "compute_metrics")
 
 
 def load_trainer(settings: ModelSettings) -> Trainer:
@@ -29,6 +34,48 @@ def load_trainer(settings: ModelSettings) -> Trainer:
     get_hyperparameter_defaults(trainer)
     get_metric_ranges(trainer)
     return trainer
+
+
+def is_in_directory(trainer_name: str, directory: Path) -> bool:
+    """Return whether `trainer_name` is MODULE:FACTORY, with a module or package of `directory`.
+
+    A dotted FACTORY could reach any module that MODULE imports.
+    """
+    module_name, _, factory_name = trainer_name.partition(":")
+    names = module_name.split(".")
+    if not all(name.isidentifier() for name in (*names, factory_name)):
+        return False
+    paths = (directory / f"{names[0]}.py", directory / names[0] / "__init__.py")
+    return any(map(os.path.isfile, paths))
+
+
+def describe_trainer(trainer: Trainer) -> dict[str, object]:
+    """Return the attributes of `trainer` in built-in types, so that their reader needs none of its modules.
+
+    The value of each method is None.
+    """
+    low, high = trainer.observation_range
+    description: dict[str, object] = {
+        "channel_names": tuple(map(str, trainer.channel_names)),
+        "history_s": int(trainer.history_s),
+        "observation_range": (float(low), float(high)),
+        "accepts_randomized_labels": accepts_randomized_labels(trainer),
+        "channel_ranges": {
+            str(trainer.channel_names[index]): tuple(map(float, limits))
+            for index, limits in get_channel_ranges(trainer).items()
+        },
+        "metric_ranges": {
+            str(name): tuple(map(float, limits)) for name, limits in get_metric_ranges(trainer).items()
+        },
+    }
+    defaults = get_hyperparameter_defaults(trainer)
+    if defaults is not None:
+        description["hyperparameter_defaults"] = defaults
+    names = (*vars(Trainer), *OPTIONAL_METHOD_NAMES)
+    method_names = [
+        name for name in names if not name.startswith("_") and callable(getattr(trainer, name, None))
+    ]
+    return description | dict.fromkeys(method_names)
 
 
 def has_built_in_slices(settings: ModelSettings) -> bool:

@@ -11,7 +11,10 @@ from io import FileIO
 from multiprocessing.connection import Pipe
 from typing import Any, NamedTuple
 
-LOAD_METHOD_NAME = "__init__"  # The first call, whose argument is the ModelSettings.
+LOAD_METHOD_NAME = (
+    "__init__"  # The first call, with the ModelSettings and, optionally, the module's directory.
+)
+DESCRIBE_METHOD_NAME = "__dir__"  # Returns the result of `describe_trainer`.
 KILL_DELAY_S = 1.0  # From a timeout until a process that has not answered is ended.
 PICKLE_PROTOCOL = 4  # Protocol 5 would keep an array read-only.
 MAX_TRACEBACK_BYTES = 8192

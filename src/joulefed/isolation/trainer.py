@@ -9,10 +9,12 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar, copy_context
 from dataclasses import dataclass
+from pathlib import Path
+from types import SimpleNamespace
 from typing import TypeVar, TypeVarTuple, cast
 
 from joulefed.isolation.loading import load_trainer
-from joulefed.isolation.process import LOAD_METHOD_NAME, Call, Failure, TrainerProcess
+from joulefed.isolation.process import DESCRIBE_METHOD_NAME, LOAD_METHOD_NAME, Call, Failure, TrainerProcess
 from joulefed.learning.trainer import Trainer, TrainerError
 from joulefed.protocol.settings import ModelSettings
 
@@ -38,8 +40,14 @@ class _CallScope:
 
 _current_scope: ContextVar[_CallScope] = ContextVar("trainer_call_scope")
 _lock = threading.Lock()  # Guards each scope, and the lists of idle processes.
-# Not the default executor, whose threads write the outbox. Its size bounds the number of processes.
-_executor = ThreadPoolExecutor((os.cpu_count() or 1) + 4 + MAX_OVERDUE_JOB_COUNT, "trainer")
+
+
+def _create_executor() -> ThreadPoolExecutor:
+    """Not the default executor, whose threads write the outbox. Its size bounds the number of processes."""
+    return ThreadPoolExecutor((os.cpu_count() or 1) + 4 + MAX_OVERDUE_JOB_COUNT, "trainer")
+
+
+_executor = _create_executor()
 
 
 class IsolatedTrainer:
@@ -48,15 +56,37 @@ class IsolatedTrainer:
     Each concurrent call has its own process, which later calls reuse.
     """
 
-    def __init__(self, settings: ModelSettings) -> None:
+    def __init__(self, settings: ModelSettings, module_directory: Path | None = None) -> None:
+        """With `module_directory`, this process imports nothing, and `load_attributes` must follow."""
         self._settings = settings
-        self._local_trainer = load_trainer(settings)
+        self._load_arguments = (settings,) if module_directory is None else (settings, module_directory)
+        self._attributes: object = load_trainer(settings) if module_directory is None else None
         self._idle_processes: list[TrainerProcess] = []
-        atexit.register(self._close_processes)
+        self._is_closed = False
+        # Its own threads, so that a trainer that hangs cannot take those of another.
+        self.executor = _create_executor()
+        atexit.register(self.close)
 
     def __getattr__(self, name: str) -> object:
-        member = getattr(self._local_trainer, name)
+        member = getattr(self._attributes, name)
         return functools.partial(self._call_method, name) if callable(member) else member
+
+    def load_attributes(self) -> None:
+        description = cast(dict[str, object], self._call_method(DESCRIBE_METHOD_NAME))
+        methods = {
+            name: functools.partial(self._call_method, name)
+            for name, value in description.items()
+            if value is None
+        }
+        self._attributes = SimpleNamespace(**description | methods)
+
+    def close(self) -> None:
+        """End the idle processes now, and each other one when its call returns."""
+        atexit.unregister(self.close)
+        with _lock:
+            self._is_closed = True
+            while self._idle_processes:
+                self._idle_processes.pop().close()
 
     def _call_method(self, method_name: str, *arguments: object) -> object:
         scope = _current_scope.get(None) or _CallScope()
@@ -64,13 +94,13 @@ class IsolatedTrainer:
         is_loaded = not is_new
         try:
             if is_new:
-                self._run_call(process, Call(LOAD_METHOD_NAME, (self._settings,), LOAD_TIMEOUT_S))
+                self._run_call(process, Call(LOAD_METHOD_NAME, self._load_arguments, LOAD_TIMEOUT_S))
                 is_loaded = True
             return self._run_call(process, Call(method_name, arguments, scope.timeout_s))
         finally:
             with _lock:
                 scope.process = None
-                if is_loaded:
+                if is_loaded and not self._is_closed:
                     self._idle_processes.append(process)
                 else:
                     process.close()
@@ -100,10 +130,6 @@ class IsolatedTrainer:
             raise error
         return result
 
-    def _close_processes(self) -> None:
-        while self._idle_processes:
-            self._idle_processes.pop().close()
-
 
 @functools.cache
 def load_isolated_trainer(settings: ModelSettings) -> Trainer:
@@ -117,16 +143,20 @@ def load_isolated_trainer(settings: ModelSettings) -> Trainer:
 
 
 async def run_in_trainer_thread(
-    timeout_s: float, function: Callable[[*ArgumentsT], ResultT], *arguments: *ArgumentsT
+    timeout_s: float,
+    function: Callable[[*ArgumentsT], ResultT],
+    *arguments: *ArgumentsT,
+    trainer: object = None,
 ) -> ResultT:
-    """Run `function` in a thread, in which each call to an isolated trainer may take `timeout_s`.
+    """Run `function` in a thread of `trainer`, in which each call to an isolated one may take `timeout_s`.
 
     Cancellation ends the running call, so a stuck trainer cannot delay a shutdown.
     """
     scope, context = _CallScope(min(max(timeout_s, MIN_TIMEOUT_S), MAX_TIMEOUT_S)), copy_context()
     context.run(_current_scope.set, scope)
+    executor = trainer.executor if isinstance(trainer, IsolatedTrainer) else _executor
     try:
-        return await asyncio.wrap_future(_executor.submit(context.run, lambda: function(*arguments)))
+        return await asyncio.wrap_future(executor.submit(context.run, lambda: function(*arguments)))
     finally:
         with _lock:
             scope.is_cancelled = True

@@ -15,6 +15,7 @@ from joulefed.learning.blocks import Floats, Values
 from joulefed.learning.series import Observations, Times
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.fields import Counter
+from joulefed.protocol.models import DEFAULT_LABEL_KIND
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.protocol.settings import Settings
 
@@ -56,6 +57,12 @@ class LabelKey(Settings, frozen=True):
     def key_id(self) -> int:
         """48 bits that tell keys apart. They reveal no draw, whose input starts with a number."""
         return int.from_bytes(blake3(b"key id", key=self.secret).digest(6), "little")
+
+    def derive_secret(self, kind: str) -> bytes:
+        """Return the key of the draws of `kind`. With shared draws, a known label would reveal the others."""
+        if kind == DEFAULT_LABEL_KIND:
+            return self.secret
+        return blake3(f"kind\0{kind}".encode(), key=self.secret).digest()
 
 
 class LabelBits(NamedTuple):

@@ -27,7 +27,7 @@ def test_job_reads_and_gets_only_the_newest_rows_that_fit_the_limit(tmp_path, is
         store.import_readings({"s": history})
         tracemalloc.start()
         try:
-            readings = JobReadings(store, MAX_BYTES, TRAINER).collect_readings(sensor, upload, observed_s)
+            readings = JobReadings(store, MAX_BYTES).collect_readings(TRAINER, sensor, upload, observed_s)
             peak_bytes = tracemalloc.get_traced_memory()[1]
         finally:
             tracemalloc.stop()

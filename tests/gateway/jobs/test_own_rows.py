@@ -29,7 +29,9 @@ RETIRED_S = START_S + 6 * DAY_S
 def collect_rows(gateway, upload, times_s):
     sensor = gateway.farm.sensors[0]
     request = ReadingsUpload(1, b"" if sensor.is_mqtt else encode_readings(upload))
-    return decode_readings(gateway._service._job_readings.collect_readings(sensor, request, times_s), 2)
+    return decode_readings(
+        gateway._service._job_readings.collect_readings(gateway.trainer, sensor, request, times_s), 2
+    )
 
 
 async def count_scores(gateway):

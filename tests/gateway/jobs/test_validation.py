@@ -136,13 +136,14 @@ async def test_selection_outlasts_a_restart_without_a_backhaul(farm):
     await farm.stop_device()
     farm.coordinator.set_outage(Connect)
     gateway = await farm.start_gateway(model=CUSTOM_MODEL)
-    assert (gateway.selection.served_version, gateway.selection.model.version) == (1, 1)
+    selection = gateway.models.default.versions.selection
+    assert (selection.served_version, selection.model.version) == (1, 1)
 
 
 @needs_accountant
 async def test_farm_with_a_formal_budget_declares_no_loss(farm):
     gateway = await start_gateway(farm, update_epsilon=8.0)
-    declarer = gateway._service.declarer
+    declarer = gateway.models.default.declared
     declarer.set_scores(Scores(LossSums(1, 0.5, 0.25, 0.7), LossSums(1, 0.5, 0.25, 0.7)))
     declarer.set_validation(Validation(7, 10, (VersionLoss(1, 0.5),)))
 

@@ -6,16 +6,18 @@ from typing import Annotated
 import typer
 
 from joulefed.cli.output import JsonOption, print_notes, print_outcome
-from joulefed.cli.sensor_options import GatewayConfigOption, TimeZoneOption
+from joulefed.cli.sensor_options import GatewayConfigOption, LabelKindOption, TimeZoneOption
 from joulefed.config import load_config
 from joulefed.deployment.sensors import scouting_files
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.protocol.models import DEFAULT_LABEL_KIND
 
 
 def run_command(
     file: Annotated[Path, typer.Argument(help="A CSV file with the rows to delete, as they were imported.")],
     config: GatewayConfigOption,
+    kind: LabelKindOption = DEFAULT_LABEL_KIND,
     time_zone: TimeZoneOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -23,8 +25,10 @@ def run_command(
     gateway = load_config(config, GatewayConfig)
     notes: list[str] = []
     with FarmStore(gateway.data_directory) as store:
-        observations = scouting_files.read_scouting_file(file, gateway, store, notes, time_zone)
-        deleted_count = store.remove_observations(observations)
+        key_path = scouting_files.get_key_path(file, gateway.farm_id)
+        value_range = scouting_files.choose_value_range(gateway, store, key_path, kind)
+        observations = scouting_files.read_scouting_file(file, gateway, store, value_range, notes, time_zone)
+        deleted_count = store.remove_observations(observations, kind)
     print_notes(notes)
     print_outcome(
         {"observation_count": len(observations), "deleted_count": deleted_count},

@@ -3,17 +3,16 @@
 import asyncio
 import itertools
 from collections.abc import Callable
-from typing import NamedTuple, cast
+from typing import cast
 
-import structlog
 from msgspec.structs import replace
 
 from joulefed import __version__
 from joulefed.client.gateway import RequestRejectedError
-from joulefed.gateway.backhaul.round_tracker import RoundTracker
+from joulefed.gateway.backhaul.declared_model import DeclaredModel
+from joulefed.gateway.backhaul.round_tracker import ModelView
 from joulefed.gateway.hooks import Backhaul
 from joulefed.gateway.store.farm_store import LabelKeyState
-from joulefed.learning.labels import POLICY_FIXES, LabelKey
 from joulefed.learning.tensors import get_table
 from joulefed.protocol.messages import (
     PROTOCOL_VERSION,
@@ -23,62 +22,42 @@ from joulefed.protocol.messages import (
     Declared,
     GatewayHealth,
     GatewayProfile,
-    Scores,
 )
-from joulefed.protocol.outcomes import ErrorCode, LabelPolicy
-from joulefed.protocol.settings import ModelSettings
-from joulefed.protocol.training import Validation
-
-logger = structlog.get_logger()
-
-
-class _Results(NamedTuple):
-    """All that a declaration derives from the farm's labels and readings."""
-
-    scores: Scores | None = None
-    validation: Validation | None = None
+from joulefed.protocol.models import DEFAULT_MODEL_ID
+from joulefed.protocol.outcomes import ErrorCode
 
 
 class Declarer:
     """Declares the newest profile, on a connection number that the coordinator issues at every start."""
 
     def __init__(
-        self, backhaul: Backhaul, rounds: RoundTracker, model: ModelSettings, profile: GatewayProfile
+        self, backhaul: Backhaul, default_view: ModelView, profile: GatewayProfile, withholds_results: bool
     ) -> None:
+        settings = default_view.config.settings
         self.is_declared = asyncio.Event()
-        self.on_key_answer: Callable[[LabelKeyState], None] = lambda _: None
         self.on_declared: Callable[[Declared], None] = lambda _: None
         self.take_health: Callable[[], GatewayHealth | None] = lambda: None
-        self.is_key_new: Callable[[], bool] = lambda: False
-        self.withholds_results = False  # A formal budget does not cover scores and validations.
+        self.withholds_results = withholds_results  # A formal budget does not cover scores and validations.
         self._backhaul = backhaul
-        self._rounds = rounds
-        self._connect_request = Connect(model.layout, PROTOCOL_VERSION, model.trainer)
+        self._default_view = default_view
+        self._rounds = default_view.rounds
+        self._connect_request = Connect(settings.layout, PROTOCOL_VERSION, settings.trainer)
         self._profile = profile
-        self._label_policy: LabelPolicy | None = None
-        self._obstacle: LabelPolicy | None = None
-        self._label_key: LabelKey | None = None
-        self._results = _Results()
-        # `_results`, once the coordinator has accepted the key again: it may have been replaced meanwhile.
-        self._sendable_results = _Results()
         self._is_due = asyncio.Event()
+        self._models: list[DeclaredModel] = []
+        self.default = self.add_model(DEFAULT_MODEL_ID)
         self._declared_capacity = profile.capacity
         self._peak = (0, 0)  # (round_id, the highest capacity that was replaced during that round)
 
-    @property
-    def label_policy(self) -> LabelPolicy | None:
-        if self._obstacle and self._label_policy and self._label_policy.has_labels:
-            return self._obstacle
-        return self._label_policy
+    def add_model(self, model_id: int) -> DeclaredModel:
+        """The model is declared from its first fault or label policy on."""
+        model = DeclaredModel(model_id, self._is_due.set, self.withholds_results)
+        self._models.append(model)
+        return model
 
-    def set_obstacle(self, obstacle: LabelPolicy | None) -> None:
-        """State why jobs get no labels although the farm has some, or None if they do."""
-        previous_policy = self.label_policy
-        self._obstacle = obstacle
-        if self.label_policy is not previous_policy:
-            self._is_due.set()
-            if obstacle:
-                logger.warning("labels_withheld", cause=obstacle.value, fix=POLICY_FIXES[obstacle])
+    def remove_model(self, model: DeclaredModel) -> None:
+        self._models.remove(model)
+        self._is_due.set()
 
     def set_profile(self, profile: GatewayProfile) -> None:
         """Declare the resources in `profile`. Its other fields come from `set_sensors`."""
@@ -101,28 +80,6 @@ class Declarer:
         self._profile = self._rounds.core.profile = profile
         self._is_due.set()
 
-    def set_label_policy(self, policy: LabelPolicy, key: LabelKey | None) -> None:
-        if (policy, key) != (self._label_policy, self._label_key):
-            self._label_policy, self._label_key = policy, key
-            self._results = self._sendable_results = _Results()
-            self._is_due.set()
-
-    def set_scores(self, scores: Scores | None) -> None:
-        self._set_results(self._results._replace(scores=scores))
-
-    def set_validation(self, validation: Validation) -> None:
-        self._set_results(self._results._replace(validation=validation))
-
-    def _set_results(self, results: _Results) -> None:
-        if self.withholds_results:
-            results = _Results(validation=results.validation and Validation(results.validation.label_tag))
-        if results != self._results:
-            # The coordinator drops the scores of a declaration that omits them, so unchanged ones stay.
-            is_sent = results.scores == self._sendable_results.scores
-            self._results = results
-            self._sendable_results = _Results(results.scores if is_sent else None)
-            self._is_due.set()
-
     def repeat_declaration(self) -> None:
         """Declare again, because the coordinator may have been restored from a backup."""
         self._is_due.set()
@@ -137,7 +94,7 @@ class Declarer:
         """Declare the profile now and after every change, forever."""
         while True:
             connected = await self._open_connection()
-            self._rounds.tensors = get_table(self._connect_request.layout, connected.tensors)
+            self._default_view.tensors = get_table(self._connect_request.layout, connected.tensors)
             try:
                 await self._declare_on_connection(connected.connection_number)
             except RequestRejectedError as error:
@@ -156,11 +113,9 @@ class Declarer:
     async def _declare_on_connection(self, connection_number: int) -> None:
         for sequence in itertools.count(1):
             self._is_due.clear()
-            key = self._label_key
-            results = self._results
-            if self._label_policy is LabelPolicy.OPTED_OUT:
-                self._sendable_results = results
-            sent_results = self._sendable_results
+            # All models have the farm's one key, except for a moment after its replacement.
+            key = next((model.label_key for model in self._models if model.label_key), None)
+            keyed_results = {model: model.results for model in self._models if key and model.label_key == key}
             key_ids: tuple[int | None, int | None] = (
                 (key.key_id, key.replaced_key_id) if key else (None, None)
             )
@@ -168,20 +123,25 @@ class Declarer:
                 connection_number,
                 sequence,
                 self._profile,
-                self.label_policy,
-                sent_results.scores,
+                self.default.label_policy,
+                self.default.sendable_results.scores,
                 *key_ids,
                 health=self.take_health(),
-                is_label_key_new=self.is_key_new(),
-                validation=sent_results.validation,
+                is_label_key_new=bool(key) and all(model.is_key_new() for model in keyed_results),
+                validation=self.default.sendable_results.validation,
+                models=tuple(
+                    model.build_declaration()
+                    for model in self._models[1:]
+                    if model.fault or model.label_policy
+                ),
             )
             reply = cast(Declared, await self._backhaul.send_request(request))
             self.on_declared(reply)
-            if key:
-                self.on_key_answer(LabelKeyState(key, reply.label_key_id))
-                if reply.label_key_id == key.key_id and results is self._results != sent_results:
-                    self._sendable_results = results
-                    self._is_due.set()
+            for model, results in keyed_results.items():
+                assert key is not None
+                model.on_key_answer(LabelKeyState(key, reply.label_key_id))
+                if reply.label_key_id == key.key_id:
+                    model.confirm_results(results)
             status = reply.status
             self._peak = (status.round_id, self.get_job_limit(status.round_id))
             self._declared_capacity = request.profile.capacity

@@ -9,7 +9,7 @@ import structlog
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.clock import Clock
 from joulefed.errors import JoulefedError
-from joulefed.gateway.backhaul.round_tracker import RoundTracker
+from joulefed.gateway.backhaul.round_tracker import ModelView
 from joulefed.gateway.backhaul.sealing import BatchSealer, BatchWithheldError, SealTerms
 from joulefed.gateway.hooks import Backhaul
 from joulefed.gateway.round.waiting_updates import MAX_BATCHES_IN_FLIGHT
@@ -36,13 +36,17 @@ logger = structlog.get_logger()
 class UpdateDelivery:
     """Stores every batch in the outbox before its first attempt, and resends it until the answer is final."""
 
-    def __init__(self, backhaul: Backhaul, rounds: RoundTracker, clock: Clock, sealer: BatchSealer) -> None:
+    def __init__(
+        self, backhaul: Backhaul, default_view: ModelView, clock: Clock, sealer: BatchSealer
+    ) -> None:
         self.sealer = sealer
         self.on_sealed: Callable[[], None] = lambda: None
         self._backhaul = backhaul
-        self._rounds = rounds
+        self._default_view = default_view
+        self._rounds = rounds = default_view.rounds
         self._clock = clock
         self._pool = UpdatePool()
+        self._views: dict[tuple[int, str], ModelView] = {}  # By (round_id, sensor_id), of this run's updates.
         self._jobs: dict[str, JobStatus] = {}
         self._core = rounds.core
         self._unanswered: dict[bytes, SealedBatch] = {}  # By digest.
@@ -80,23 +84,33 @@ class UpdateDelivery:
             self._jobs[sensor_id] = status
         if status.state is not JobState.RECEIVED:
             self._pool.remove_update(status.round_id, sensor_id)
+            self._views.pop((status.round_id, sensor_id), None)
             self._changes.finished_jobs.append((sensor_id, status))
             self._rounds.core_changes.notify_waiters()
 
     def add_update(
-        self, round_id: int, base_version: int, sensor_id: str, clipped_update: Update, times_s: Times
+        self,
+        round_id: int,
+        base_version: int,
+        sensor_id: str,
+        clipped_update: Update,
+        times_s: Times,
+        view: ModelView,
     ) -> None:
         """Queue the update of a job that had observations at `times_s`."""
-        update, day_count = self.sealer.weigh_update(clipped_update, times_s, self._rounds.status.max_weight)
-        self._pool.add_update(round_id, sensor_id, update, day_count)
-        if update.delta.nbytes <= MAX_STORED_UPDATE_BYTES:
+        model = view.config
+        max_weight = self._rounds.status.max_weight
+        update, day_count = self.sealer.weigh_update(clipped_update, times_s, max_weight, model)
+        self._pool.add_update(round_id, sensor_id, update, day_count, model.model_id)
+        self._views[round_id, sensor_id] = view
+        if model.is_default and update.delta.nbytes <= MAX_STORED_UPDATE_BYTES:
             stored = StoredUpdate.pack_update(round_id, base_version, sensor_id, update, day_count)
             self._changes.updates.append(stored)
-        self._core.record_update(round_id, base_version, sensor_id, update.blocks.tobytes())
+        self._core.record_update(round_id, base_version, sensor_id, update.blocks.tobytes(), model.model_id)
         self._rounds.core_changes.notify_waiters()
 
     async def deliver_batches(self, outbox: Outbox) -> None:
-        """Store each small update at once, seal those that are due, and deliver them, forever."""
+        """Store the default model's small updates at once, and seal and deliver all when due, forever."""
         batches = list(self._unanswered.values())
         async with asyncio.TaskGroup() as tasks:
             while True:
@@ -139,15 +153,15 @@ class UpdateDelivery:
         self._report_lost_jobs(set(sensor_ids) - pooled_ids, JobStatus(round_id, JobState.UNKNOWN))
         if not parts:
             return
-        rounds = self._rounds
-        precision_bits = rounds.get_precision(round_id)
+        view = self._views.get((round_id, min(pooled_ids)), self._default_view)
         terms = SealTerms(
             round_id,
             base_version,
-            precision_bits,
-            status.clip_norm,
-            rounds.tensors,
-            rounds.terms or ModelTerms(),
+            self._rounds.get_precision(round_id),
+            view.adapt_status(status).clip_norm,
+            view.tensors,
+            view.terms or ModelTerms(),
+            view.config,
         )
         try:
             batch = await asyncio.to_thread(self.sealer.seal_batch, parts, terms)
@@ -172,7 +186,9 @@ class UpdateDelivery:
             if sensor_id in states:
                 self.set_job_status(sensor_id, JobStatus(batch.round_id, states[sensor_id]))
             else:
-                self._core.record_update(batch.round_id, batch.base_version, sensor_id)
+                self._core.record_update(
+                    batch.round_id, batch.base_version, sensor_id, model_id=batch.model_id
+                )
         self._rounds.core_changes.notify_waiters()
 
     async def _send_batch(self, sealed: SealedBatch) -> dict[str, JobState]:

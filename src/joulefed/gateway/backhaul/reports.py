@@ -63,6 +63,8 @@ class ReportSender:
             return
         self._rounds.record_status(reply.status)
         self._core.record_reply(reply, self._clock.get_time())
+        if report.queried_sensor_ids:
+            self._rounds.changes.notify_waiters()
         reasons = {decision.reason for decision in reply.decisions}
         if DecisionReason.UNREGISTERED in reasons:
             self._declarer.repeat_declaration()

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from joulefed.errors import JoulefedError
 from joulefed.gateway.backhaul.accountant import compute_max_rho, compute_signal_ratio
-from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.config import GatewayConfig, ModelConfig
 from joulefed.gateway.store.privacy_ledger import PrivacyLedger, load_ledger, save_ledger
 from joulefed.gateway.store.update_pool import PartialSum
 from joulefed.learning.aggregation import Update, pack_batch, sum_updates
@@ -28,7 +28,6 @@ from joulefed.learning.series import Times
 from joulefed.learning.tensors import TensorTable
 from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.messages import Batch, Member, ModelTerms
-from joulefed.protocol.models import DEFAULT_MODEL_NAME
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.protocol.settings import PrecisionBits
 
@@ -48,14 +47,19 @@ class SealTerms(NamedTuple):
     clip_norm: float
     table: TensorTable
     model: ModelTerms
+    config: ModelConfig | None = None  # Default: that of the default model.
 
 
 class BatchSealer:
-    """The only path from updates to the backhaul. One thread at a time may call `seal_batch`."""
+    """The only path from updates to the backhaul. One thread at a time may call `seal_batch`.
+
+    All models reveal the same readings, so their batches spend one budget.
+    """
 
     def __init__(self, config: GatewayConfig, get_unix_time: Callable[[], float]) -> None:
         self.is_formal = math.isfinite(config.update_epsilon)
-        self.adds_noise = config.adds_noise
+        self.adds_noise = config.adds_noise  # To the default model.
+        self._default_model = config.default_model
         self._total_ratio = config.update_signal_ratio
         self._data_directory = config.data_directory
         self._get_unix_time = get_unix_time
@@ -68,10 +72,9 @@ class BatchSealer:
 
     @property
     def signal_ratio(self) -> float | None:
-        """Of all batches together; None without noise."""
-        if not self.adds_noise:
-            return None
-        return min(self._total_ratio, compute_signal_ratio(self._max_rho), MAX_QUANTITY)
+        """Of all batches with noise together; None if the farm has opted out."""
+        signal_ratio = min(self._total_ratio, compute_signal_ratio(self._max_rho))
+        return min(signal_ratio, MAX_QUANTITY) if math.isfinite(signal_ratio) else None
 
     @property
     def spent_fraction(self) -> float:
@@ -82,21 +85,23 @@ class BatchSealer:
     def is_spent(self) -> bool:
         return self.is_formal and self._ledger.spent_rho + self._max_batch_rho > self._max_rho
 
-    def find_obstacle(self, times_s: Times) -> LabelPolicy | None:
+    def find_obstacle(self, times_s: Times, model: ModelConfig | None = None) -> LabelPolicy | None:
         """Return why no job may train on the observations at `times_s`, if there is a reason."""
         if self.is_spent:
             return LabelPolicy.BUDGET_SPENT
-        if self.adds_noise and count_days(times_s) < MIN_DAY_COUNT:
+        if (model or self._default_model).adds_noise and count_days(times_s) < MIN_DAY_COUNT:
             return LabelPolicy.TOO_FEW_DAYS
         return None
 
-    def weigh_update(self, update: Update, times_s: Times, max_weight: float) -> tuple[Update, int]:
+    def weigh_update(
+        self, update: Update, times_s: Times, max_weight: float, model: ModelConfig | None = None
+    ) -> tuple[Update, int]:
         """Return `update` as it may leave, and its day count. Its job had observations at `times_s`.
 
         A trainer's `example_count` can depend on the readings, and a member's weight gets no noise.
         """
         day_count = max(count_days(times_s, update.weight), 1)
-        if self.adds_noise:
+        if (model or self._default_model).adds_noise:
             update = update._replace(weight=float(min(max(len(times_s), 1), max_weight)))
         return update, day_count
 
@@ -105,15 +110,16 @@ class BatchSealer:
         members = {sensor_id: member for part in parts for sensor_id, member in part.members.items()}
         block_sums = sum_updates([part.content for part in parts])
         noise_std = 0.0
-        if self.adds_noise:
-            block_sums, noise_std = self._add_noise(block_sums, list(members.values()), terms)
+        model = terms.config or self._default_model
+        if model.adds_noise:
+            block_sums, noise_std = self._add_noise(block_sums, list(members.values()), terms, model.name)
         rows = [Member(sensor_id, float(member.weight)) for sensor_id, member in members.items()]
         batch = pack_batch(terms.round_id, terms.base_version, rows, block_sums)
-        batch = replace(batch, noise_std=noise_std)
+        batch = replace(batch, noise_std=noise_std, model_id=model.model_id)
         return round_batch(batch, terms.table, terms.precision_bits, terms.clip_norm)
 
     def _add_noise(
-        self, block_sums: BlockSums, members: list[WeightedDays], terms: SealTerms
+        self, block_sums: BlockSums, members: list[WeightedDays], terms: SealTerms, model_name: str
     ) -> tuple[BlockSums, float]:
         if self.is_spent:
             raise BatchWithheldError("the farm's update_epsilon is spent")
@@ -135,8 +141,8 @@ class BatchSealer:
             # Noise would destroy a frozen layer or a constant table, which the tensor table may not mark.
             # Once a tensor has changed it always gets noise, so that no later batch shows whether it did.
             names = table.find_changed_names(ModelSlice(block_sums.blocks, block_sums.sums))
-            names |= ledger.trained_tensors.get(DEFAULT_MODEL_NAME, frozenset())
-            ledger = replace(ledger, trained_tensors=ledger.trained_tensors | {DEFAULT_MODEL_NAME: names})
+            names |= ledger.trained_tensors.get(model_name, frozenset())
+            ledger = replace(ledger, trained_tensors=ledger.trained_tensors | {model_name: names})
             is_trained = table.get_named_mask(block_sums.blocks, names)
         if not self._save_ledger(ledger):
             # A restart would repeat the stored balance, so spend only what a round refills.

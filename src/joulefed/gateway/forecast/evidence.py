@@ -26,6 +26,7 @@ from joulefed.learning.disease import DiseaseTrainer
 from joulefed.learning.history_sample import choose_sample
 from joulefed.learning.series import MAX_OBSERVATION_COUNT, Observations, Readings, merge_readings
 from joulefed.learning.trainer import Trainer, TrainerError
+from joulefed.protocol.models import DEFAULT_LABEL_KIND
 
 MAX_EXAMPLE_COUNT = 16384  # Per farm, unless that leaves a sensor fewer observations than a job has.
 MAX_ROW_COUNT = 2**21  # Readings per farm, unless that leaves a sensor under MIN_SAMPLE_COUNT observations.
@@ -62,6 +63,7 @@ def collect_evidence(
     farm_store: FarmStore,
     readings_store: ReadingsStore,
     extra_readings: Mapping[str, Readings],
+    label_kind: str = DEFAULT_LABEL_KIND,
 ) -> list[SensorEvidence]:
     """Return a sample of each plot's whole history, as far as the stored or the extra readings reach."""
     max_count = max(MAX_EXAMPLE_COUNT // max(len(sensors), 1), MAX_OBSERVATION_COUNT)
@@ -74,7 +76,7 @@ def collect_evidence(
         span_s = np.concatenate([readings_store.read_span(sensor_id), *(rows.times_s for rows in extra)])
         if not len(span_s):
             continue
-        history = farm_store.read_observations(sensor.plot_id).select_range(
+        history = farm_store.read_observations(sensor.plot_id, label_kind).select_range(
             max(span_s.min() - 1, placement.after_s), min(span_s.max(), placement.until_s) + trainer.history_s
         )
         window_row_count = len(readings_store.read_newest(sensor_id, trainer.history_s).times_s)

@@ -13,6 +13,7 @@ from joulefed.gateway.daemon import RELOAD_INTERVAL_S, Gateway
 from joulefed.gateway.forecast.evidence import FittedModel, collect_evidence, fit_model
 from joulefed.gateway.forecast.guard import IDENTITY_FILE_NAME, choose_version, load_versions, save_versions
 from joulefed.gateway.jobs.job_labels import Farm
+from joulefed.gateway.jobs.model_runner import ModelRunner
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.store.kept_versions import Selection
@@ -28,13 +29,15 @@ logger = structlog.get_logger()
 class ServedModel:
     """A version is stored before it is served, so the served version never decreases, even after a crash."""
 
-    def __init__(self, config: GatewayConfig, gateway: Gateway) -> None:
+    def __init__(self, config: GatewayConfig, gateway: Gateway, runner: ModelRunner | None = None) -> None:
         self._config = config
         self._gateway = gateway
-        self._versions = load_versions(config.data_directory, config.model)
+        self._runner = runner or gateway.models.default
+        self._directory = self._runner.config.directory
+        self._versions = load_versions(self._directory, self._runner.config.settings)
         self._fitted: FittedModel | None = None
         self.error: str | None = None  # Why `refresh_model` has returned None, unless there is no model yet.
-        self._identity_path = config.data_directory / IDENTITY_FILE_NAME
+        self._identity_path = self._directory / IDENTITY_FILE_NAME
         self._identity_version: int | None = None  # The served version when that file was last renewed.
         # The original of a copied directory may have served any version up to the cluster's. None if unknown.
         self._min_version: int | None = None
@@ -44,17 +47,21 @@ class ServedModel:
         # The inputs of `_fitted`.
         self._newest: CachedModel | None = None
         self._farm: Farm | None = None
-        self._selection = gateway.selection
+        self._selection = self._runner.versions.selection
         self._refit_at_s = -math.inf
 
     async def refresh_model(self) -> FittedModel | None:
         """Return the model to serve, if there is one."""
         await self._gateway.is_listening.wait()
         async with self._lock:
-            newest, farm, now_s = self._gateway.model, self._gateway.farm, time.monotonic()
-            if self._min_version is None and (version := self._gateway.confirmed_version) is not None:
-                self._min_version, self._refit_at_s = version, now_s
-            selection = self._gateway.selection
+            runner = self._runner
+            newest = runner.cache.model
+            farm = runner.labels.farm
+            now_s = time.monotonic()
+            if self._min_version is None and self._gateway.models.catalog.is_current:
+                self._min_version = runner.view.min_version
+                self._refit_at_s = now_s
+            selection = runner.versions.selection
             if self._versions is None and selection.is_pending:  # A later version would rule it out.
                 return None
             is_due = newest is not self._newest or farm is not self._farm or now_s >= self._refit_at_s
@@ -64,7 +71,7 @@ class ServedModel:
                 self._selection = selection
                 try:
                     self._fitted = await run_in_trainer_thread(
-                        DEFAULT_TIMEOUT_S, self._fit_model, model, farm, selection
+                        DEFAULT_TIMEOUT_S, self._fit_model, model, farm, selection, trainer=runner.trainer
                     )
                     self._refit_at_s = time.monotonic() + REFIT_INTERVAL_S
                 except StorageError as error:
@@ -87,13 +94,17 @@ class ServedModel:
             await asyncio.sleep(RELOAD_INTERVAL_S)
 
     def _fit_model(self, newest: CachedModel, farm: Farm, selection: Selection) -> FittedModel:
-        trainer, directory, previous = self._gateway.trainer, self._config.data_directory, self._versions
-        with FarmStore(directory) as store:
-            evidence = collect_evidence(trainer, farm.sensors, store, self._gateway.readings, {})
+        trainer = self._runner.trainer
+        config = self._runner.config
+        previous = self._versions
+        with FarmStore(self._config.data_directory) as store:
+            evidence = collect_evidence(
+                trainer, farm.sensors, store, self._gateway.readings, {}, config.label_kind
+            )
         fitted, versions = choose_version(trainer, evidence, previous, newest, selection)
         try:
             if [model.version for model in versions] != [model.version for model in previous or ()]:
-                save_versions(directory, self._config.model, versions)
+                save_versions(self._directory, config.settings, versions)
         except OSError as error:
             logger.error("forecast_model_not_stored", version=versions.served.version, error=str(error))
             if previous is not None:

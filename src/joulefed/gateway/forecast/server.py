@@ -102,7 +102,7 @@ class ForecastServer:
             newest_version=max(versions, default=None),
             clock_offset_s=wall_clock.get_offset(),
             version_error=version_error,
-            is_selected=gateway.selection.served_version is not None,
+            is_selected=gateway.models.default.versions.selection.served_version is not None,
         )
 
     def _read_newest_readings(self) -> dict[str, Readings]:

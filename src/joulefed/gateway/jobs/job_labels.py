@@ -10,7 +10,7 @@ import numpy as np
 import structlog
 
 from joulefed.csv_files.ids import normalize_id
-from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.config import GatewayConfig, ModelConfig
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import (
     FarmStore,
@@ -30,6 +30,7 @@ from joulefed.learning.labels import (
 )
 from joulefed.learning.series import NO_OBSERVATIONS, Observations, Times
 from joulefed.learning.trainer import Trainer
+from joulefed.protocol.models import DEFAULT_LABEL_KIND
 from joulefed.protocol.outcomes import LabelPolicy
 
 WRITE_TIMEOUT_S = 0.2  # A sensor's request writes from the event loop.
@@ -52,22 +53,25 @@ class Farm:
 
 
 class JobLabels:
-    """Calls `declare_policy` with the first `policy` and label key, and with every change of either."""
+    """One model's labels. Calls `declare_policy` with the first `policy` and label key, and each change."""
 
     def __init__(
         self,
         config: GatewayConfig,
         trainer: Trainer,
         declare_policy: Callable[[LabelPolicy, LabelKey | None], None],
+        model: ModelConfig | None = None,
     ) -> None:
+        self._model = model or config.default_model
+        self._kind = self._model.label_kind
+        self._epsilon = config.get_label_epsilon(self._kind)
         self.farm = Farm()
         self.store: FarmStore | None = None  # Set while the gateway serves.
         self._unsaved_uses: set[tuple[str, tuple[int, ...]]] = set()
         self._splits: dict[str, tuple[Observations, Observations]] = {}  # By plot, of `farm`.
-        self._config = config
         self._trainer = trainer
         self._declare_policy = declare_policy
-        self._configured_policy = choose_label_policy(trainer, config.label_epsilon)
+        self._configured_policy = choose_label_policy(trainer, self._epsilon)
         self._key_state: LabelKeyState | None = None  # That of `farm`, with the coordinator's newest answer.
         self._saved_key_state: LabelKeyState | None = None
         self._set_policy(self._configured_policy, None)
@@ -87,18 +91,26 @@ class JobLabels:
         """
         sensors, retirements = store.list_sensors(), store.read_retirements()
         has_own_key = store.has_own_label_key()
-        if not self._configured_policy.has_labels or (key_state := store.read_label_key()) is None:
+        kind = self._kind
+        is_imported = kind == DEFAULT_LABEL_KIND or (
+            store.read_label_ranges().get(kind) == tuple(self._trainer.observation_range)
+        )
+        if (
+            not (is_imported and self._configured_policy.has_labels)
+            or (key_state := store.read_label_key()) is None
+        ):
             return Farm(sensors, retirements=retirements)
         store.respell_plot_ids()  # Release 0.3.0 stored those of earlier imports as they were written.
-        key, epsilon, observations, unused = key_state.key, self._config.label_epsilon, {}, {}
+        key, epsilon, observations, unused = key_state.key, self._epsilon, {}, {}
+        secret = key.derive_secret(kind)
         unlimited_ids = []
         histories = {
-            plot_id: store.read_history(plot_id, key.start_unix_s)
+            plot_id: store.read_history(plot_id, key.start_unix_s, kind)
             for plot_id in {sensor.plot_id for sensor in sensors}
         }
         # Last, so that they cover a concurrent import's rows.
         periods = store.read_label_periods().get_plot_periods(index_plot_ids(sensors))
-        is_private = math.isfinite(epsilon) or store.has_finite_epsilon()
+        is_private = math.isfinite(epsilon) or store.has_finite_epsilon(kind)
         for plot_id, (history, draw_times_s, epsilons, max_epsilons) in histories.items():
             is_unused = np.isnan(epsilons)
             epsilons[is_unused] = np.fmin(max_epsilons[is_unused], epsilon)
@@ -108,18 +120,19 @@ class JobLabels:
             # Any other trainer gets here only if the farm has opted out.
             if accepts_randomized_labels(self._trainer):
                 drawn, value_range = history._replace(times_s=draw_times_s), self._trainer.observation_range
-                labels = randomize_labels(drawn, normalize_id(plot_id), key.secret, epsilons, value_range)
+                labels = randomize_labels(drawn, normalize_id(plot_id), secret, epsilons, value_range)
                 history = Observations(history.times_s, labels.values)
             is_withheld = find_withheld_rows(periods, plot_id, history.times_s, draw_times_s)
             if is_private:
                 history = Observations(history.times_s[~is_withheld], history.values[~is_withheld])
-            elif is_withheld.any():  # The model may have been trained on them under another plot id.
+            elif is_withheld.any() and self._model.is_default:
+                # The model may have been trained on them under another plot id.
                 with suppress(StorageError):
                     store.scores.skip_labels(plot_id, history.times_s[is_withheld].tolist())
             observations[plot_id] = history
         if unlimited_ids:
             with suppress(StorageError):  # The next load repeats it.
-                store.limit_epsilons(epsilon, unlimited_ids)
+                store.limit_epsilons(epsilon, unlimited_ids, kind)
         is_randomized = self._configured_policy is LabelPolicy.RANDOMIZED
         return Farm(
             sensors, observations, key_state if is_randomized else None, unused, retirements, has_own_key
@@ -138,7 +151,7 @@ class JobLabels:
         with suppress(StorageError):
             for use in self._unsaved_uses.copy():
                 assert self.store is not None
-                self.store.assign_epsilon(self._config.label_epsilon, *use, WRITE_TIMEOUT_S)
+                self.store.assign_epsilon(self._epsilon, *use, WRITE_TIMEOUT_S, self._kind)
                 self._unsaved_uses.discard(use)
 
     def set_farm(self, farm: Farm) -> None:
@@ -174,10 +187,10 @@ class JobLabels:
 
     def _split_history(self, plot_id: str) -> tuple[Observations, Observations]:
         history = self.get_history(plot_id)
-        if not self._config.model.is_validated or len(history.times_s) == 0:
+        if not self._model.settings.is_validated or len(history.times_s) == 0:
             return history, NO_OBSERVATIONS
         if plot_id not in self._splits:
-            self._splits[plot_id] = split_history(self._config.farm_id, history)
+            self._splits[plot_id] = split_history(self._model.farm_id, history)
         return self._splits[plot_id]
 
     def _set_key_state(self, state: LabelKeyState | None) -> None:

@@ -38,7 +38,6 @@ logger = structlog.get_logger()
 class JobReadings:
     store: ReadingsStore
     max_bytes: int  # Of one job's readings.
-    trainer: ChannelDeclarations
     get_retirements: Callable[[], dict[str, list[Retirement]]] = dict
     oldest_times_s: dict[str, int] = field(default_factory=dict)  # From each sensor's check-in; 0 if unknown.
     # The rows that a sensor has sent without a value that the store has from elsewhere.
@@ -64,7 +63,9 @@ class JobReadings:
             self.store.queue_deletion(sensor.sensor_id, Readings(rows.times_s, values))
         return bool(is_stored.any())
 
-    def select_covered(self, sensor: SensorRecord, history: Observations, is_offload: bool) -> Observations:
+    def select_covered(
+        self, trainer: ChannelDeclarations, sensor: SensorRecord, history: Observations, is_offload: bool
+    ) -> Observations:
         """Return the part of `history` within the sensor's readings, and for an offload the stored ones."""
         oldest_s, newest_s = self.oldest_times_s.get(sensor.sensor_id, 0), MAX_TIME_S
         if not (sensor.is_mqtt or oldest_s):
@@ -74,14 +75,17 @@ class JobReadings:
             stored_oldest_s = max(int(span_s.min(initial=MAX_TIME_S)), self._get_retirement_time(sensor) + 1)
             oldest_s = stored_oldest_s if sensor.is_mqtt else min(oldest_s, stored_oldest_s)
             newest_s = int(span_s.max(initial=0)) if sensor.is_mqtt else newest_s
-        return history.select_range(oldest_s + self.trainer.history_s - 1, newest_s)
+        return history.select_range(oldest_s + trainer.history_s - 1, newest_s)
 
-    def collect_readings(self, sensor: SensorRecord, request: ReadingsUpload, times_s: Times) -> bytes:
+    def collect_readings(
+        self, trainer: ChannelDeclarations, sensor: SensorRecord, request: ReadingsUpload, times_s: Times
+    ) -> bytes:
         """Store the upload, and return the newest `max_bytes` of readings for the observations at `times_s`.
 
         Raises JobRefusedError if the store has lost readings that an incremental upload omits.
         """
-        sensor_id, trainer, retired_s = sensor.sensor_id, self.trainer, self._get_retirement_time(sensor)
+        sensor_id = sensor.sensor_id
+        retired_s = self._get_retirement_time(sensor)
         if sensor.is_mqtt:  # The newest readings show any fault.
             readings = self.store.read_newest(sensor_id, trainer.history_s, self.max_bytes)
             readings = readings.select_range(retired_s, MAX_TIME_S)
@@ -96,8 +100,10 @@ class JobReadings:
             raise JobRefusedError(request.round_id, JobState.MISSING_READINGS, "no rows and no checksum")
         # From here on, the sensor's own rows count, and the store may have others.
         oldest_s = int(readings.times_s.min(initial=MAX_TIME_S))
+        stored_channels = readings
+        readings = self.store.select_channels(stored_channels, trainer.channel_names)
         if screen_readings(trainer, readings).is_usable:  # Otherwise the job fails, and names the fault.
-            readings = mask_faulty_values(trainer, self.store, sensor_id, readings)
+            readings = mask_faulty_values(trainer, self.store, sensor_id, stored_channels)
         older_times_s = times_s[times_s - trainer.history_s < oldest_s]
         if len(older_times_s) and len(readings.times_s):
             placement = Placement(sensor, retired_s, oldest_s - 1)

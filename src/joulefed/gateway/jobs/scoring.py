@@ -14,7 +14,7 @@ import numpy as np
 import structlog
 
 from joulefed.client.versions import CachedModel
-from joulefed.gateway.backhaul.declarations import Declarer
+from joulefed.gateway.backhaul.declared_model import DeclaredModel
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.jobs.job_labels import JobLabels
 from joulefed.gateway.jobs.plot_failures import PlotFailures
@@ -51,7 +51,7 @@ class Scorer:
     readings: ReadingsStore
     rounds: RoundTracker
     models: ModelCache
-    declarer: Declarer
+    declared: DeclaredModel
     # A custom trainer's own loss on randomized labels may be unbounded, so it gets the validation's instead.
     uses_likelihood: bool
     adds_noise: bool
@@ -89,13 +89,15 @@ class Scorer:
                     self._queue_labels(labels, earlier_model)
                 if self.adds_noise:
                     continue
-                scores = await run_in_trainer_thread(DEFAULT_TIMEOUT_S, self._score_pending, store)
+                scores = await run_in_trainer_thread(
+                    DEFAULT_TIMEOUT_S, self._score_pending, store, trainer=self.trainer
+                )
             except Exception as error:  # A full disk or a fault in the user's trainer must not stop the jobs.
                 logger.warning("observations_not_scored", error=str(error))
                 continue
             if not self._has_new_labels:  # Otherwise the key may have changed.
                 self.scores = scores
-                self.declarer.set_scores(scores)
+                self.declared.set_scores(scores)
 
     def _queue_labels(self, labels: list[Label], model: CachedModel) -> None:
         # The loss of the untrained version would hide that of the later ones.

@@ -1,4 +1,7 @@
-"""The readings behind observations, as jobs, scores and corrections get them."""
+"""The readings behind observations, as jobs, scores and corrections get them.
+
+Each function returns only the channels of its trainer.
+"""
 
 import math
 from functools import partial
@@ -20,9 +23,10 @@ CONTEXT_S = 3 * STUCK_SPAN_S
 
 def read_newest_rows(trainer: ChannelDeclarations, store: ReadingsStore, sensor_id: str) -> Readings:
     """Return as many of the sensor's newest rows as `screen_readings` needs to find its present faults."""
-    rows = store.read_newest(sensor_id, span_s := compute_screening_span(trainer))
+    span_s = compute_screening_span(trainer)
+    rows = store.select_channels(store.read_newest(sensor_id, span_s), trainer.channel_names)
     if further_s := compute_saturation_span(trainer, rows):
-        return store.read_newest(sensor_id, span_s + further_s)
+        return store.select_channels(store.read_newest(sensor_id, span_s + further_s), trainer.channel_names)
     return rows
 
 
@@ -42,14 +46,15 @@ def read_screened_windows(
 def mask_faulty_values(
     trainer: ChannelDeclarations, store: ReadingsStore, sensor_id: str, rows: Readings
 ) -> Readings:
-    """Screen the consecutive `rows` together with the stored rows before and after them."""
+    """Screen the consecutive `rows`, which have the store's channels, with the stored rows around them."""
     if not len(rows.times_s):
-        return rows
+        return store.select_channels(rows, trainer.channel_names)
     after_s, until_s = int(rows.times_s[0]) - 1, int(rows.times_s[-1])
 
     def add_context(span_s: int) -> Readings:
         earlier = store.read_range(sensor_id, after_s - span_s, after_s)
-        return merge_readings(earlier, rows, store.read_range(sensor_id, until_s, until_s + span_s))
+        later = store.read_range(sensor_id, until_s, until_s + span_s)
+        return store.select_channels(merge_readings(earlier, rows, later), trainer.channel_names)
 
     extended = add_context(CONTEXT_S)
     if further_s := compute_saturation_span(trainer, extended):

@@ -1,6 +1,8 @@
 """The answer to each request of an authenticated sensor."""
 
+import math
 import zlib
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -15,19 +17,19 @@ from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.connection_faults import ConnectionFault, FaultCause
 from joulefed.gateway.jobs.airtime import AirtimeSchedule, UploadTimeouts
-from joulefed.gateway.jobs.job_labels import JobLabels
-from joulefed.gateway.jobs.job_pool import JobPool, OffloadedJob
-from joulefed.gateway.jobs.job_readings import UNKNOWN_MISSING_BYTES, JobReadings, SensorHealth
+from joulefed.gateway.jobs.job_pool import OffloadedJob
+from joulefed.gateway.jobs.job_readings import UNKNOWN_MISSING_BYTES, JobReadings
+from joulefed.gateway.jobs.model_runner import ModelRunner
+from joulefed.gateway.jobs.model_set import ModelSet
 from joulefed.gateway.jobs.sensor_faults import SensorFaults
 from joulefed.gateway.store.farm_store import SensorRecord
-from joulefed.gateway.store.model_cache import ModelCache
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.learning.aggregation import Update
-from joulefed.learning.blocks import Blocks, ModelSlice, parse_blocks, parse_values
+from joulefed.learning.blocks import ModelSlice, parse_values
 from joulefed.learning.history_sample import sample_history
 from joulefed.learning.series import NO_OBSERVATIONS, Observations, encode_observations
-from joulefed.learning.trainer import Trainer
 from joulefed.protocol.messages import CheckIn, Decision, RoundStatus, Row
+from joulefed.protocol.models import DEFAULT_MODEL_ID, get_model_bit
 from joulefed.protocol.outcomes import DecisionReason, Mode
 from joulefed.protocol.sensor_messages import (
     MAX_SMALL_REQUEST_BYTES,
@@ -68,25 +70,23 @@ class SensorService:
     """
 
     config: GatewayConfig
-    trainer: Trainer
     clock: Clock
     readings: ReadingsStore
     rounds: RoundTracker
     declarer: Declarer
-    models: ModelCache
     reports: ReportSender
-    jobs: JobPool
     delivery: UpdateDelivery
-    labels: JobLabels
+    models: ModelSet
     airtime: AirtimeSchedule = field(default_factory=AirtimeSchedule)
 
     def __post_init__(self) -> None:
         self.wall_clock = self.readings.wall_clock
         self.upload_timeouts = UploadTimeouts(self.clock.time_scale, self._report_missing_upload)
         self.faults = SensorFaults()
-        self._health = SensorHealth(self.trainer, self.readings)
+        self.labels = self.models.default.labels  # Its farm has the sensors as they are enrolled.
+        self._deferred_uploads: dict[str, tuple[SensorRecord, ReadingsUpload]] = {}  # By sensor id.
         self._job_readings = JobReadings(
-            self.readings, self.config.max_readings_bytes, self.trainer, lambda: self.labels.farm.retirements
+            self.readings, self.config.max_readings_bytes, lambda: self.labels.farm.retirements
         )
 
     def get_size_limit(self, sensor: SensorRecord, request_type: type[SensorRequest]) -> int:
@@ -109,10 +109,23 @@ class SensorService:
             return job if job.round_id == request.round_id else JobStatus(request.round_id, JobState.UNKNOWN)
         return self._handle_job_request(sensor, request)
 
+    def count_unfinished_jobs(self, round_id: int) -> int:
+        """Return the queued and running offloads of all models."""
+        counts = (runner.jobs.count_unfinished_jobs(round_id) for runner in self.models.list_runners())
+        return sum(counts) + len(self._deferred_uploads)
+
+    async def queue_deferred_uploads(self) -> None:
+        """Queue each upload once the coordinator has named its job's model, forever."""
+        while True:
+            await self.rounds.changes.wait_for_change(math.inf)
+            for sensor, request in list(self._deferred_uploads.values()):
+                self._queue_deferred_upload(sensor, request)
+
     def _handle_check_in(self, sensor: SensorRecord, request: CheckInRequest) -> CheckInReply:
         layout = self.config.model.layout
         has_other_trainer = request.trainer_id not in (None, compute_trainer_id(self.config.model.trainer))
-        if has_other_trainer or request.layout != (layout.block_count, layout.block_size):
+        has_other_model = has_other_trainer or request.layout != (layout.block_count, layout.block_size)
+        if has_other_model and not self._can_offload_added_model(request):
             return self._answer_other_model(sensor, request)
         try:  # Before the readings are stored, so that a refused request changes nothing.
             energy_j = sensor.energy.compute_charge(request.energy_level, request.energy_unit)
@@ -125,8 +138,19 @@ class SensorService:
         is_stored = self._job_readings.store_check_in(sensor, request)
         if request.stored and not is_stored:
             request = replace(request, missing_bytes=UNKNOWN_MISSING_BYTES)
-        decision = self.reports.answer_check_in(self._build_check_in(sensor, request, energy_j))
+        check_in = self._build_check_in(sensor, request, energy_j)
+        if has_other_model:
+            check_in = replace(check_in, has_labels=False, has_other_model=True)
+        decision = self.reports.answer_check_in(check_in)
         return replace(self._build_reply(sensor, decision), is_stored=is_stored)
+
+    def _can_offload_added_model(self, request: CheckInRequest) -> bool:
+        """The layout of a sensor's firmware does not matter if its trainer has the gateway's channels."""
+        return bool(self.models.added) and any(
+            request.trainer_id == compute_trainer_id(runner.config.settings.trainer)
+            and tuple(runner.trainer.channel_names) == tuple(self.readings.channel_names)
+            for runner in self.models.list_runners()
+        )
 
     def _answer_other_model(self, sensor: SensorRecord, request: CheckInRequest) -> CheckInReply:
         """Tell the cluster why the sensor sits out. Its readings may have other channels."""
@@ -140,7 +164,13 @@ class SensorService:
         with suppress(ValueError, UnavailableError):
             energy_j = sensor.energy.compute_charge(request.energy_level, request.energy_unit)
             check_in = self._build_check_in(sensor, request, energy_j)
-            self.reports.answer_check_in(replace(check_in, has_labels=False, has_other_model=True))
+            check_in = replace(
+                check_in,
+                has_labels=False,
+                has_other_model=True,
+                excluded_model_bits=self._compute_excluded_bits(()),
+            )
+            self.reports.answer_check_in(check_in)
         reply = self._build_reply(sensor, Decision(Mode.SIT_OUT, DecisionReason.LAYOUT_MISMATCH))
         next_round_after_s = reply.next_round_after_s or LAYOUT_MISMATCH_POLL_INTERVAL_S
         return replace(reply, deadline_after_s=0.0, next_round_after_s=next_round_after_s)
@@ -156,7 +186,14 @@ class SensorService:
 
     def _build_check_in(self, sensor: SensorRecord, request: CheckInRequest, energy_j: float) -> CheckIn:
         round_id = self.rounds.status.round_id
-        is_faulty = self._health.is_faulty(sensor.sensor_id, round_id, bool(request.recent_readings))
+        runners = self.models.list_runners()
+        trainable_ids = [
+            runner.config.model_id
+            for runner in runners
+            if not runner.health.is_faulty(sensor.sensor_id, round_id, bool(request.recent_readings))
+            and len(self._get_history(runner, sensor).times_s)
+        ]
+        histories = [runner.labels.get_training_history(sensor.plot_id) for runner in runners]
         return CheckIn(
             sensor_id=sensor.sensor_id,
             boot_count=request.boot_count,
@@ -165,11 +202,18 @@ class SensorService:
             age_s=request.age_s,
             last_job_round_id=request.last_job_round_id,
             goodput_bps=request.goodput_bps,
-            has_labels=not is_faulty and len(self._get_history(sensor).times_s) > 0,
+            has_labels=DEFAULT_MODEL_ID in trainable_ids,
             profile=request.profile,
             missing_bytes=min(request.missing_bytes, self.config.max_readings_bytes),
-            observation_tag=_compute_observation_tag(self.labels.get_training_history(sensor.plot_id)),
+            observation_tag=_compute_observation_tag(histories),
             battery=sensor.energy.describe_battery(request.energy_unit),
+            excluded_model_bits=self._compute_excluded_bits(trainable_ids),
+        )
+
+    def _compute_excluded_bits(self, trainable_ids: Collection[int]) -> int:
+        """A model that does not run here needs no bit: the gateway's declaration excludes it."""
+        return sum(
+            {get_model_bit(model_id) for model_id in self.models.added if model_id not in trainable_ids}
         )
 
     def _handle_job_request(self, sensor: SensorRecord, request: JobRequest) -> Row:
@@ -194,7 +238,7 @@ class SensorService:
             case SliceRequest():
                 return self._serve_slice(sensor, request, status)
             case ReadingsUpload():
-                self._queue_job(sensor, request, status)
+                self._receive_upload(sensor, request)
             case UpdateUpload():
                 self._queue_update(sensor, request, status)
         received = JobStatus(round_id, JobState.RECEIVED)
@@ -212,7 +256,11 @@ class SensorService:
         now_s = self.clock.get_time()
         try:
             if request.transfer is not Transfer.UPDATE:
-                self._select_observations(sensor, request.round_id, is_offload)
+                runner = (
+                    self._find_job_runner(sensor, request.round_id) if is_offload else self.models.default
+                )
+                if runner is not None:
+                    self._select_observations(runner, sensor, request.round_id, is_offload)
             if is_offload:
                 self._check_capacity(request.round_id)
             deadline_s = now_s + self.rounds.get_time_to_deadline()
@@ -236,10 +284,10 @@ class SensorService:
             detail = f"version {status.version} is below min_version={request.min_version}"
             raise JobRefusedError(request.round_id, JobState.STALE_MODEL, detail)
         observations = encode_observations(
-            self._select_observations(sensor, request.round_id, is_offload=False)
+            self._select_observations(self.models.default, sensor, request.round_id, is_offload=False)
         )
         model_slice = self._get_slice(sensor, request.round_id)
-        context = self.jobs.find_context(request.round_id)
+        context = self.models.default.jobs.find_context(request.round_id)
         if context is None:
             raise UnavailableError(f"the gateway has no hyperparameters of round_id={request.round_id} yet")
         hyperparameters = dict(context.hyperparameters) or None
@@ -248,60 +296,106 @@ class SensorService:
         )
 
     def _get_slice(self, sensor: SensorRecord, round_id: int) -> ModelSlice:
-        if (model_slice := self.models.find_base_slice(self._get_blocks(sensor))) is None:
+        runner = self.models.default
+        model_slice = runner.cache.find_base_slice(runner.get_blocks(sensor))
+        if model_slice is None:
             raise UnavailableError(f"the gateway is still fetching the model of round_id={round_id}")
         return model_slice
 
-    def _queue_job(self, sensor: SensorRecord, request: ReadingsUpload, status: RoundStatus) -> None:
-        observations = self._select_observations(sensor, request.round_id, is_offload=True)
+    def _find_job_runner(self, sensor: SensorRecord, round_id: int) -> ModelRunner | None:
+        """Return the model of the sensor's offload, or ask the coordinator for it and return None."""
+        model_id = self.rounds.core.find_job_model(sensor.sensor_id)
+        if model_id is None and self.models.has_added_models():
+            self.rounds.core.request_job_model(sensor.sensor_id)
+            self.rounds.core_changes.notify_waiters()
+            return None
+        model_id = model_id or DEFAULT_MODEL_ID
+        runner = self.models.find_runner(model_id)
+        if runner is None and not self.models.is_starting(model_id):
+            raise JobRefusedError(round_id, JobState.NOT_ASSIGNED, f"model_id={model_id} does not run here")
+        return runner
+
+    def _receive_upload(self, sensor: SensorRecord, request: ReadingsUpload) -> None:
+        runner = self._find_job_runner(sensor, request.round_id)
+        if runner is not None:
+            self._queue_job(runner, sensor, request)
+            return
+        self._check_capacity(request.round_id)  # A refusal for the unknown model would cost another upload.
+        self._job_readings.store_encoded(sensor, request.readings)
+        self._deferred_uploads[sensor.sensor_id] = (sensor, request)
+
+    def _queue_deferred_upload(self, sensor: SensorRecord, request: ReadingsUpload) -> None:
+        round_id = request.round_id
+        del self._deferred_uploads[sensor.sensor_id]
+        try:
+            if not self.rounds.is_open(round_id):
+                raise JobRefusedError(round_id, JobState.LATE, "the round closed before the job started")
+            runner = self._find_job_runner(sensor, round_id)
+            if runner is None or runner.labels.is_key_pending:
+                self._deferred_uploads[sensor.sensor_id] = (sensor, request)
+            else:
+                self._queue_job(runner, sensor, request)
+        except JobRefusedError as error:
+            self.delivery.set_job_status(sensor.sensor_id, error.status)
+            self.reports.report_lost_job(round_id, sensor.sensor_id)
+
+    def _queue_job(self, runner: ModelRunner, sensor: SensorRecord, request: ReadingsUpload) -> None:
+        observations = self._select_observations(runner, sensor, request.round_id, is_offload=True)
         self._check_capacity(request.round_id)
-        readings = self._job_readings.collect_readings(sensor, request, observations.times_s)
-        blocks, labels = self._get_blocks(sensor), encode_observations(observations)
-        self.jobs.submit_job(OffloadedJob(status, sensor.sensor_id, blocks, readings, labels))
+        readings = self._job_readings.collect_readings(runner.trainer, sensor, request, observations.times_s)
+        blocks = runner.get_blocks(sensor)
+        labels = encode_observations(observations)
+        runner.jobs.submit_job(OffloadedJob(self.rounds.status, sensor.sensor_id, blocks, readings, labels))
         self.rounds.core.record_upload(sensor.sensor_id)
 
     def _queue_update(self, sensor: SensorRecord, request: UpdateUpload, status: RoundStatus) -> None:
+        runner = self.models.default  # Sensors train no other model.
         if request.base_version != status.version:
             detail = f"base_version={request.base_version}, expected {status.version}"
             raise JobRefusedError(request.round_id, JobState.STALE_MODEL, detail)
         try:
             if request.blocks != sensor.blocks:
                 raise InputError("blocks differs from the sensor's slice")
-            blocks = self._get_blocks(sensor)
+            blocks = runner.get_blocks(sensor)
             delta = parse_values(request.delta, len(blocks), self.config.model.layout)
-            table = self.rounds.tensors
+            table = runner.view.tensors
             base = self._get_slice(sensor, request.round_id) if table.has_statistics else None
-            update = self.jobs.clipper.clip_update(Update(blocks, delta, request.weight), base, table, status)
+            update = runner.jobs.clipper.clip_update(
+                Update(blocks, delta, request.weight), base, table, status
+            )
         except InputError as error:
             raise JobRefusedError(request.round_id, JobState.INVALID_UPDATE, str(error)) from error
-        sample = sample_history(self._get_history(sensor), sensor.sensor_id, request.round_id)
-        self.delivery.add_update(request.round_id, status.version, sensor.sensor_id, update, sample.times_s)
+        sample = sample_history(self._get_history(runner, sensor), sensor.sensor_id, request.round_id)
+        self.delivery.add_update(
+            request.round_id, status.version, sensor.sensor_id, update, sample.times_s, runner.view
+        )
 
-    def _get_blocks(self, sensor: SensorRecord) -> Blocks:
-        return parse_blocks(sensor.blocks, self.config.model.layout)
+    def _get_history(
+        self, runner: ModelRunner, sensor: SensorRecord, is_offload: bool = False
+    ) -> Observations:
+        history = runner.labels.get_training_history(sensor.plot_id)
+        history = self._job_readings.select_covered(runner.trainer, sensor, history, is_offload)
+        return NO_OBSERVATIONS if runner.find_obstacle(history.times_s) else history
 
-    def _get_history(self, sensor: SensorRecord, is_offload: bool = False) -> Observations:
-        history = self.labels.get_training_history(sensor.plot_id)
-        history = self._job_readings.select_covered(sensor, history, is_offload)
-        return NO_OBSERVATIONS if self.delivery.sealer.find_obstacle(history.times_s) else history
-
-    def _select_observations(self, sensor: SensorRecord, round_id: int, is_offload: bool) -> Observations:
-        if self.labels.is_key_pending:
+    def _select_observations(
+        self, runner: ModelRunner, sensor: SensorRecord, round_id: int, is_offload: bool
+    ) -> Observations:
+        if runner.labels.is_key_pending:
             raise UnavailableError("the coordinator has not yet accepted the gateway's label key")
-        history = self._get_history(sensor, is_offload)
+        history = self._get_history(runner, sensor, is_offload)
         if len(history.times_s):
             sample = sample_history(history, sensor.sensor_id, round_id)
-            self.labels.record_use(sensor.plot_id, sample.times_s)
+            runner.labels.record_use(sensor.plot_id, sample.times_s)
             return sample
         detail = f"plot_id={sensor.plot_id!r} has no observation for this sensor"
         raise JobRefusedError(round_id, JobState.NO_LABELS, detail)
 
     def _check_capacity(self, round_id: int) -> None:
         job_limit = self.declarer.get_job_limit(round_id)
-        if self.jobs.count_unfinished_jobs(round_id) >= job_limit:
+        if self.count_unfinished_jobs(round_id) >= job_limit:
             raise JobRefusedError(round_id, JobState.NO_CAPACITY, f"the job queue is at capacity={job_limit}")
 
 
-def _compute_observation_tag(observations: Observations) -> int:
-    """Return a 16-bit digest of the times of `observations`. Their values must not affect it."""
-    return zlib.crc32(observations.times_s.tobytes()) % 0xFFFF + 1
+def _compute_observation_tag(histories: Iterable[Observations]) -> int:
+    """Return a 16-bit digest of the times in `histories`. Their values must not affect it."""
+    return zlib.crc32(b"".join(history.times_s.tobytes() for history in histories)) % 0xFFFF + 1

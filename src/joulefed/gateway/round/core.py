@@ -57,6 +57,7 @@ from joulefed.protocol.messages import (
     Release,
     RoundStatus,
 )
+from joulefed.protocol.models import DEFAULT_MODEL_ID
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 from joulefed.protocol.sensor_timing import compute_hold_check_interval
 
@@ -85,6 +86,11 @@ class _RoundPlan:
     batches: BatchSchedule
     offers: dict[str, Offer] = field(default_factory=dict)
     assigned_ids: set[str] = field(default_factory=set)  # Sensors with a hand-over or a job in a decision.
+    model_ids: dict[str, int] = field(default_factory=dict)  # Of the jobs, by sensor.
+    queried_ids: dict[str, None] = field(
+        default_factory=dict
+    )  # Sensors whose job's model is to be asked for.
+    asked_ids: tuple[str, ...] = ()  # Those of the report in flight.
     terms: TimedTerms | None = None
     is_on_standby: bool = False
     unaffordable_count: int = 0  # In a row.
@@ -186,6 +192,15 @@ class RoundCore:
         """Return whether the sensor's job in the open round came through this gateway."""
         return sensor_id in self._plan.assigned_ids
 
+    def find_job_model(self, sensor_id: str) -> int | None:
+        """Return the model id of the sensor's job in the open round, if the gateway has heard of the job."""
+        return self._plan.model_ids.get(sensor_id)
+
+    def request_job_model(self, sensor_id: str) -> None:
+        """Ask for the model of a job that came through a sibling, or before a restart."""
+        if sensor_id not in self._plan.model_ids:
+            self._plan.queried_ids[sensor_id] = None
+
     def is_backhaul_down(self, now_s: float) -> bool:
         factor = OFFER_TIMEOUT_FACTOR if self._plan.terms else 1
         return now_s > self._silent_since_s + factor * self._timeout_s
@@ -203,7 +218,8 @@ class RoundCore:
     def get_report_time(self) -> float:
         if self._is_report_in_flight or not self._connection_number:
             return math.inf
-        due_s = -math.inf if self._plan.needs_repair else min(self._report_by_s, self._relay.get_due_time())
+        is_urgent = self._plan.needs_repair or self._plan.queried_ids
+        due_s = -math.inf if is_urgent else min(self._report_by_s, self._relay.get_due_time())
         events = self._hand_overs, self._releases, self._lost_jobs, self._undelivered_jobs
         if self._relay.has_deferred_check_ins() or any(events):
             due_s = min(due_s, self._report_at_s)
@@ -219,6 +235,7 @@ class RoundCore:
         self._plan.needs_repair = self._plan.is_on_standby = False
         if timed := self._plan.terms:  # Until the reply says otherwise, expect the same interval again.
             self._report_at_s = now_s + max(self._report_at_s - max(timed.origin_s, self.view.opens_at_s), 0)
+        self._plan.asked_ids = tuple(islice(self._plan.queried_ids, MAX_ITEMS_PER_REQUEST))
         return CheckIns(
             min_version=self.view.min_version,
             check_ins=self._relay.take_check_ins(now_s),
@@ -230,6 +247,7 @@ class RoundCore:
             ),
             releases=_take_rows(self._releases),
             undelivered_jobs=_take_rows(self._undelivered_jobs),
+            queried_sensor_ids=self._plan.asked_ids,
         )
 
     def record_reply(self, reply: Decisions, now_s: float) -> None:
@@ -239,6 +257,7 @@ class RoundCore:
         if reply.is_called:
             self._called_round_id = reply.status.round_id + 1
         self.record_status(reply.status, now_s)
+        self._record_job_models(reply)
         assigned_ids = self._relay.record_decisions(reply, self._sent_at_s, now_s)
         if self.view.is_open(reply.status.round_id, now_s):
             self._record_repair(reply, assigned_ids)
@@ -252,13 +271,21 @@ class RoundCore:
         self._is_report_in_flight = False
         self._relay.record_failure(error)
         if is_rejected:
+            self._plan.queried_ids.clear()
             self._silent_since_s = math.inf
         else:
             self._report_by_s = -math.inf  # Only a reply shows that the backhaul is back.
 
-    def record_update(self, round_id: int, base_version: int, sensor_id: str, blocks: bytes = b"") -> None:
+    def record_update(
+        self,
+        round_id: int,
+        base_version: int,
+        sensor_id: str,
+        blocks: bytes = b"",
+        model_id: int = DEFAULT_MODEL_ID,
+    ) -> None:
         """An update of `blocks` awaits a batch. Without `blocks`, as after a refusal, it is due at once."""
-        self._updates.add_update(round_id, base_version, sensor_id, blocks)
+        self._updates.add_update(round_id, base_version, sensor_id, blocks, model_id)
         self._plan.batches.record_result(sensor_id)
         if len(self._updates) == len(self._relay.profiles):  # No other sensor's update can join them.
             self._updates.may_wait = False
@@ -326,6 +353,16 @@ class RoundCore:
         if exchange and (exchange.decision or exchange.error):
             return exchange.error
         return "the coordinator is unreachable" if self.is_backhaul_down(now_s) else None
+
+    def _record_job_models(self, reply: Decisions) -> None:
+        plan = self._plan
+        if reply.status.round_id != self.view.status.round_id:
+            return
+        for sensor_id in plan.asked_ids:  # The coordinator will refuse the update of a sensor without a job.
+            plan.model_ids.setdefault(sensor_id, (reply.job_model_ids or {}).get(sensor_id, DEFAULT_MODEL_ID))
+            plan.queried_ids.pop(sensor_id, None)
+        for terms in reply.job_terms:
+            plan.model_ids[terms.sensor_id] = terms.model_id
 
     def _record_repair(self, reply: Decisions, assigned_ids: list[str]) -> None:
         plan, view = self._plan, self.view
@@ -412,6 +449,7 @@ class RoundCore:
     def _record_hand_over(self, job: Decision, upload_bytes: int, report: CheckIn, now_s: float) -> None:
         offer, status = self._plan.offers.pop(report.sensor_id), self.view.status
         self._plan.assigned_ids.add(report.sensor_id)
+        self._plan.model_ids[report.sensor_id] = offer.model_id
         self._delivered_round_ids[report.sensor_id] = status.round_id
         start_s = now_s + (job.wait_s or 0.0)  # `take_report` makes it a duration.
         row = HandOver(
@@ -423,6 +461,7 @@ class RoundCore:
             start_s,
             upload_bytes,
             max(self.view.deadline_at_s - start_s, 0.0),
+            offer.model_id,
         )
         self._hand_overs[row] = None
         exchange = Exchange(report, now_s, status, decision=job, decided_at_s=now_s, is_job_started=True)

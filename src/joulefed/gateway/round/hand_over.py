@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 from joulefed.gateway.round.profiles import KnownProfile
 from joulefed.protocol.messages import CheckIn, GatewayProfile, Offer, OfferTerms, SensorProfile
+from joulefed.protocol.models import DEFAULT_MODEL_ID, get_model_bit
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.sensor_timing import (
     DURATION_MARGIN,
@@ -69,7 +70,11 @@ def judge_delivery(
     terms: Offer, cost_j: float, report: CheckIn, known: KnownProfile, reserve_j: float
 ) -> Verdict:
     """Decide whether the committed job with `terms` may answer `report`, on which it costs `cost_j`."""
-    if not report.has_labels:
+    if terms.model_id == DEFAULT_MODEL_ID:
+        has_labels = report.has_labels
+    else:
+        has_labels = not report.excluded_model_bits & get_model_bit(terms.model_id)
+    if not has_labels:
         return Verdict.NO_LABELS
     if (known.tag, report.boot_count) != (terms.profile_tag, terms.boot_count):
         return Verdict.OUTDATED_TERMS

@@ -67,22 +67,29 @@ class WaitingUpdates:
 
     def __init__(self) -> None:
         self.may_wait = True
-        self._groups: dict[tuple[int, int], list[str]] = {}  # Sensor ids by (round_id, base_version).
-        self._blocks: set[int] = set()
+        self._groups: dict[tuple[int, int, int], list[str]] = {}  # By (round_id, base_version, model_id).
+        self._blocks: dict[int, set[int]] = {}  # By model id.
 
     def __len__(self) -> int:
         return sum(map(len, self._groups.values()))
 
-    def add_update(self, round_id: int, base_version: int, sensor_id: str, blocks: bytes) -> None:
-        self._groups.setdefault((round_id, base_version), []).append(sensor_id)
-        self._blocks.update(indexes := memoryview(blocks).cast("I"))
-        self.may_wait &= len(self._blocks) < MAX_HELD_SLICE_COUNT * len(indexes)
+    def add_update(
+        self, round_id: int, base_version: int, sensor_id: str, blocks: bytes, model_id: int
+    ) -> None:
+        self._groups.setdefault((round_id, base_version, model_id), []).append(sensor_id)
+        indexes = memoryview(blocks).cast("I")
+        model_blocks = self._blocks.setdefault(model_id, set())
+        model_blocks.update(indexes)
+        self.may_wait &= len(model_blocks) < MAX_HELD_SLICE_COUNT * len(indexes)
 
     def take_groups(self) -> Iterator[tuple[int, int, list[str]]]:
         """Remove all updates, and return the (round_id, base_version, sensor_ids) of each batch."""
-        groups, self._groups, self._blocks, self.may_wait = self._groups, {}, set(), True
+        groups = self._groups
+        self._groups = {}
+        self._blocks = {}
+        self.may_wait = True
         return (
-            (*key, sensor_ids[start : start + MAX_ITEMS_PER_REQUEST])
-            for key, sensor_ids in groups.items()
+            (round_id, base_version, sensor_ids[start : start + MAX_ITEMS_PER_REQUEST])
+            for (round_id, base_version, _), sensor_ids in groups.items()
             for start in range(0, len(sensor_ids), MAX_ITEMS_PER_REQUEST)
         )

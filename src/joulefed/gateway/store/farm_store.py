@@ -30,6 +30,7 @@ from joulefed.learning.blocks import BLOCK_DTYPE, Floats
 from joulefed.learning.labels import LABEL_KEY_BYTES, LabelKey
 from joulefed.learning.series import MAX_TIME_S, Observations, Times
 from joulefed.protocol.fields import Count, Name
+from joulefed.protocol.models import DEFAULT_LABEL_KIND
 from joulefed.protocol.sensor_energy import EnergyStorage
 from joulefed.protocol.sensor_keys import Algorithm, compute_key_id
 from joulefed.protocol.settings import ModelSettings
@@ -102,8 +103,22 @@ CREATE TABLE label_periods (
 ) WITHOUT ROWID;
 """
     + build_copy_indexes("label_periods", label_periods.COLUMNS),
+    # `label_kinds` has each kind but the default one. `scores` has only the default one.
+    f"""
+ALTER TABLE observations ADD COLUMN kind TEXT NOT NULL DEFAULT '{DEFAULT_LABEL_KIND}';
+DROP INDEX observations_copy_1;
+DROP INDEX observations_copy_2;
+CREATE TABLE label_kinds (kind TEXT PRIMARY KEY, low REAL NOT NULL, high REAL NOT NULL) WITHOUT ROWID;
+"""
+    + build_copy_indexes(
+        "observations",
+        "id, plot_id, time_s, value, epsilon, local_time_s, first_id, max_epsilon, is_earlier_form, kind",
+    )
+    + build_copy_indexes("label_kinds", "kind, low, high"),
 ]
-_BY_OBSERVATION = "FROM observations GROUP BY plot_id, local_time_s IS NULL, COALESCE(local_time_s, time_s)"
+_BY_OBSERVATION = (
+    "FROM observations GROUP BY kind, plot_id, local_time_s IS NULL, COALESCE(local_time_s, time_s)"
+)
 
 
 class SensorRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -264,8 +279,9 @@ class FarmStore:
         trained: Collection[Observation] = (),
         earlier_forms: Collection[Observation] = (),
         shared_periods: LabelPeriods | None = None,
+        kind: str = DEFAULT_LABEL_KIND,
     ) -> None:
-        """Store `observations`. Each replaces the one of its plot with the same local time, or else time.
+        """Store `observations`. Each replaces the one of its kind, plot and local time, or else time.
 
         A replaced observation keeps its epsilon and its draw. Those of `trained` that are new get no score.
         Each of `earlier_forms` gives its draw to the observation with its plot and time, and lasts no longer.
@@ -282,7 +298,8 @@ class FarmStore:
             plot_ids = index_plot_ids(_read_records(connection).values())
             label_periods.update_periods(connection, plot_ids)
             connection.executemany(
-                "INSERT INTO observations VALUES (NULL, ?, ?, ?, NULL, ?, NULL, NULL, ?)", rows
+                "INSERT INTO observations VALUES (NULL, ?, ?, ?, NULL, ?, NULL, NULL, ?, ?)",
+                [(*row, kind) for row in rows],
             )
             _respell_plot_ids(connection)
             spellings = resolve_spellings((item.plot_id for item in trained), _list_observed_ids(connection))
@@ -293,17 +310,29 @@ class FarmStore:
             _merge_observations(connection)
             label_periods.update_periods(connection, plot_ids, shared_periods)
 
+    def add_label_kind(self, kind: str, value_range: tuple[float, float]) -> None:
+        """Fix the range of `kind`, unless it has one. Draws under two ranges would reveal the flips."""
+        with self._database.begin_transaction() as connection:
+            connection.execute("INSERT OR IGNORE INTO label_kinds VALUES (?, ?, ?)", (kind, *value_range))
+
+    def read_label_ranges(self) -> dict[str, tuple[float, float]]:
+        """Return the lowest and highest value of each kind but the default one."""
+        with self._database.begin_transaction() as connection:
+            return {kind: (low, high) for kind, low, high in connection.execute("SELECT * FROM label_kinds")}
+
     def read_label_periods(self) -> LabelPeriods:
         with self._database.begin_transaction() as connection:
             return label_periods.read_periods(connection)
 
-    def has_finite_epsilon(self) -> bool:
+    def has_finite_epsilon(self, kind: str = DEFAULT_LABEL_KIND) -> bool:
         """Return True if a job may have had a randomized label of a stored observation."""
         with self._database.begin_transaction() as connection:
-            query = "SELECT 1 FROM observations WHERE COALESCE(epsilon, max_epsilon) < ? LIMIT 1"
-            return connection.execute(query, (math.inf,)).fetchone() is not None
+            query = "SELECT 1 FROM observations WHERE COALESCE(epsilon, max_epsilon) < ? AND kind = ? LIMIT 1"
+            return connection.execute(query, (math.inf, kind)).fetchone() is not None
 
-    def remove_observations(self, observations: Collection[Observation]) -> int:
+    def remove_observations(
+        self, observations: Collection[Observation], kind: str = DEFAULT_LABEL_KIND
+    ) -> int:
         """Remove the observations with the same plot and local time, or else time. Return their count."""
         with self._database.begin_transaction() as connection:
             connection.execute("BEGIN IMMEDIATE")
@@ -316,8 +345,8 @@ class FarmStore:
             for item in observations:
                 row_count = sum(
                     connection.execute(
-                        f"DELETE FROM observations WHERE plot_id = :plot_id AND {condition}",
-                        item._asdict() | {"plot_id": spellings[item.plot_id]},
+                        f"DELETE FROM observations WHERE plot_id = :plot_id AND kind = :kind AND {condition}",
+                        item._asdict() | {"plot_id": spellings[item.plot_id], "kind": kind},
                     ).rowcount
                     for condition in (
                         "local_time_s = :local_time_s",
@@ -328,12 +357,17 @@ class FarmStore:
             _merge_observations(connection)
         return removed_count
 
-    def read_observations(self, plot_id: str) -> Observations:
+    def read_observations(self, plot_id: str, kind: str = DEFAULT_LABEL_KIND) -> Observations:
         """Return the true observations of `plot_id`, oldest first."""
-        return self.read_history(plot_id, 0).observations
+        return self.read_history(plot_id, 0, kind).observations
 
     def assign_epsilon(
-        self, epsilon: float, plot_id: str, draw_times_s: Iterable[int], timeout_s: float
+        self,
+        epsilon: float,
+        plot_id: str,
+        draw_times_s: Iterable[int],
+        timeout_s: float,
+        kind: str = DEFAULT_LABEL_KIND,
     ) -> None:
         """Give `epsilon` for good to those of the plot's observations at `draw_times_s` that have none."""
         with self._database.begin_transaction(timeout_s) as connection:
@@ -341,35 +375,37 @@ class FarmStore:
                 for condition in ("local_time_s = ?", "time_s = ? AND +local_time_s IS NULL"):
                     connection.execute(
                         "UPDATE observations SET epsilon = MIN(?, COALESCE(max_epsilon, ?)) "
-                        f"WHERE epsilon IS NULL AND plot_id = ? AND {condition}",
-                        (epsilon, epsilon, plot_id, time_s),
+                        f"WHERE epsilon IS NULL AND plot_id = ? AND kind = ? AND {condition}",
+                        (epsilon, epsilon, plot_id, kind, time_s),
                     )
 
-    def limit_epsilons(self, epsilon: float, plot_ids: Iterable[str]) -> None:
+    def limit_epsilons(self, epsilon: float, plot_ids: Iterable[str], kind: str = DEFAULT_LABEL_KIND) -> None:
         """Keep the plots' present observations from ever getting more than `epsilon`."""
         with self._database.begin_transaction() as connection:
             connection.executemany(
-                "UPDATE observations SET max_epsilon = ? WHERE plot_id = ? AND IFNULL(max_epsilon > ?, 1)",
-                ((epsilon, plot_id, epsilon) for plot_id in plot_ids),
+                "UPDATE observations SET max_epsilon = ? "
+                "WHERE plot_id = ? AND kind = ? AND IFNULL(max_epsilon > ?, 1)",
+                ((epsilon, plot_id, kind, epsilon) for plot_id in plot_ids),
             )
 
-    def list_first_forms(self) -> list[Observation]:
+    def list_first_forms(self, kind: str = DEFAULT_LABEL_KIND) -> list[Observation]:
         """Return the earliest stored row of each plot and time, which determines its draw."""
         with self._database.begin_transaction() as connection:
             rows = connection.execute(
                 "SELECT plot_id, time_s, value, local_time_s, MIN(COALESCE(first_id, id)) "
-                "FROM observations GROUP BY plot_id, time_s"
+                "FROM observations WHERE kind = ? GROUP BY plot_id, time_s",
+                (kind,),
             )
             return [Observation(*row[:4]) for row in rows]
 
-    def read_history(self, plot_id: str, start_s: int) -> History:
+    def read_history(self, plot_id: str, start_s: int, kind: str = DEFAULT_LABEL_KIND) -> History:
         """Return the plot's true observations from `start_s` on."""
         with self._database.begin_transaction() as connection:
             rows = connection.execute(
                 "SELECT time_s, value, COALESCE(local_time_s, time_s), epsilon, max_epsilon, "
                 "COALESCE(first_id, id), local_time_s "
-                "FROM observations WHERE plot_id = ? AND time_s >= ? ORDER BY time_s, id",
-                (plot_id, start_s),
+                "FROM observations WHERE plot_id = ? AND time_s >= ? AND kind = ? ORDER BY time_s, id",
+                (plot_id, start_s, kind),
             ).fetchall()
         table = []
         for _, group in itertools.groupby(rows, itemgetter(0)):
@@ -492,9 +528,11 @@ def _merge_observations(connection: sqlite3.Connection) -> None:
     connection.execute(f"DELETE FROM observations WHERE id NOT IN (SELECT MAX(id) {_BY_OBSERVATION})")
     connection.execute(
         "DELETE FROM observations WHERE is_earlier_form AND NOT EXISTS (SELECT 1 FROM observations AS t "
-        "WHERE t.plot_id = observations.plot_id AND t.time_s = observations.time_s AND NOT t.is_earlier_form)"
+        "WHERE t.plot_id = observations.plot_id AND t.time_s = observations.time_s "
+        "AND t.kind = observations.kind AND NOT t.is_earlier_form)"
     )
     connection.execute(
         "DELETE FROM scores WHERE NOT EXISTS "
-        "(SELECT 1 FROM observations WHERE plot_id = scores.plot_id AND time_s = scores.time_s)"
+        "(SELECT 1 FROM observations WHERE plot_id = scores.plot_id AND time_s = scores.time_s AND kind = ?)",
+        (DEFAULT_LABEL_KIND,),
     )

@@ -13,8 +13,7 @@ from msgspec.structs import replace
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.client.versions import CachedModel, VersionFetcher
 from joulefed.clock import Clock
-from joulefed.gateway.backhaul.round_tracker import RoundTracker
-from joulefed.gateway.hooks import Backhaul
+from joulefed.gateway.backhaul.round_tracker import ModelView
 from joulefed.gateway.store.model_cache import ModelCache, load_cached_model, save_cached_model
 from joulefed.protocol.messages import FetchModel, ModelTerms, Reply
 from joulefed.protocol.settings import ModelSettings
@@ -56,21 +55,15 @@ def load_selection(data_directory: Path, settings: ModelSettings) -> Selection:
 class KeptVersions:
     """`selection` is stored, so that the forecast keeps it across a restart without a backhaul."""
 
-    def __init__(
-        self,
-        data_directory: Path,
-        settings: ModelSettings,
-        backhaul: Backhaul,
-        rounds: RoundTracker,
-        clock: Clock,
-        cache: ModelCache,
-    ) -> None:
+    def __init__(self, view: ModelView, clock: Clock, cache: ModelCache) -> None:
+        data_directory = view.config.directory
+        settings = view.config.settings
         self.selection = load_selection(data_directory, settings)
         self.models = {model.version: model for model in (self.selection.model, cache.model) if model}
         self._data_directory = data_directory
         self._settings = settings
-        self._backhaul = backhaul
-        self._rounds = rounds
+        self._view = view
+        self._rounds = view.rounds
         self._clock = clock
         self._cache = cache
         self._recent_count = RECENT_VERSION_COUNT if settings.is_validated else 1
@@ -78,7 +71,7 @@ class KeptVersions:
 
     def list_scored_models(self) -> list[CachedModel]:
         """Return the recent versions and the best one, oldest first."""
-        best_version = self._rounds.terms.best_version if self._rounds.terms else None
+        best_version = self._view.terms.best_version if self._view.terms else None
         versions = {best_version, *sorted(self.models)[-self._recent_count :]}
         return [model for version, model in sorted(self.models.items()) if version in versions]
 
@@ -86,13 +79,13 @@ class KeptVersions:
         """Keep each version that the cache gets, and fetch those that the terms name, forever."""
         while True:
             newest = self._cache.model
-            terms = self._rounds.terms
+            terms = self._view.terms
             if newest is not None:
                 self.models[newest.version] = newest
             if terms is not None:
                 await self._apply_terms(terms, newest)
             self._rounds.changes.notify_waiters()
-            while self._cache.model is newest and self._rounds.terms == terms:
+            while self._cache.model is newest and self._view.terms == terms:
                 await self._rounds.changes.wait_for_change(np.inf)
 
     async def _apply_terms(self, terms: ModelTerms, newest: CachedModel | None) -> None:
@@ -115,7 +108,7 @@ class KeptVersions:
 
     async def _fetch_version(self, version: int, newest: CachedModel) -> CachedModel:
         async def send_request(request: FetchModel) -> Reply:
-            return await self._backhaul.send_request(replace(request, version=version))
+            return await self._view.send_request(replace(request, version=version))
 
         base_version = max((item for item in self.models if item <= version), default=None)
         base = None if base_version is None else self.models[base_version]
@@ -142,7 +135,7 @@ class KeptVersions:
 
     def _find_copy(self) -> CachedModel | None:
         """Return a republished version whose source is kept, so that it needs no download."""
-        copy = self._rounds.terms.copy if self._rounds.terms else None
+        copy = self._view.terms.copy if self._view.terms else None
         if copy is None or (source := self.models.get(copy.source_version)) is None:
             return None
         return source._replace(version=copy.version, version_id=copy.version_id)

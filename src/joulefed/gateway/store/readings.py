@@ -240,7 +240,7 @@ class ReadingsStore:
 
         Past `max_bytes`, older days are left out. `transform_rows` is applied to each consecutive range.
         """
-        times_s, windows = np.unique(times_s), [self._decode_chunk(b"")]
+        times_s, windows = np.unique(times_s), [transform_rows(self._decode_chunk(b""))]
         for group in reversed(np.split(times_s, np.flatnonzero(np.diff(times_s) > history_s) + 1)):
             if len(group) and max_bytes > 0:
                 rows = self.read_range(sensor_id, int(group[0]) - history_s - 1, int(group[-1]), max_bytes)
@@ -262,6 +262,14 @@ class ReadingsStore:
         times_s = np.concatenate((self._decode_chunk(b"".join(contents)).times_s, queued.times_s))
         times_s = times_s[times_s <= latest_s]
         return np.array((times_s.min(), times_s.max())) if len(times_s) else times_s
+
+    def select_channels(self, rows: Readings, channel_names: Sequence[str]) -> Readings:
+        """Return the columns `channel_names` of the stored `rows`, without rows that have none of them."""
+        if tuple(channel_names) == tuple(self.channel_names):
+            return rows
+        values = rows.values[:, [self.channel_names.index(name) for name in channel_names]]
+        has_value = ~np.isnan(values).all(axis=1)
+        return Readings(rows.times_s[has_value], values[has_value])
 
     def _get_queued(self, sensor_id: str) -> Readings:
         return self._queued.get(sensor_id) or self._decode_chunk(b"")

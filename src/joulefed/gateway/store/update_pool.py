@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from joulefed.learning.aggregation import Update, sum_updates
 from joulefed.learning.block_sums import BlockSums
 from joulefed.learning.noise import WeightedDays
+from joulefed.protocol.models import DEFAULT_MODEL_ID
 
 MAX_SEPARATE_BYTES = 64 * 2**20  # 32 dense updates of the default size.
 
@@ -25,26 +26,28 @@ class PartialSum:
 class UpdatePool:
     def __init__(self) -> None:
         self._parts: dict[tuple[int, str], PartialSum] = {}  # By (round_id, sensor_id).
-        self._open_sums: dict[int, PartialSum] = {}  # By round: the sum that no batch has yet.
+        self._open_sums: dict[tuple[int, int], PartialSum] = {}  # By round and model: those in no batch.
         self._separate_bytes = 0
 
-    def add_update(self, round_id: int, sensor_id: str, update: Update, day_count: int) -> None:
+    def add_update(
+        self, round_id: int, sensor_id: str, update: Update, day_count: int, model_id: int = DEFAULT_MODEL_ID
+    ) -> None:
         member = WeightedDays(update.weight, day_count)
         if self._separate_bytes + update.delta.nbytes <= MAX_SEPARATE_BYTES:
             self._separate_bytes += update.delta.nbytes
             part = PartialSum({sensor_id: member}, update)
-        elif round_id in self._open_sums:
-            part = self._open_sums[round_id]
+        elif (round_id, model_id) in self._open_sums:
+            part = self._open_sums[round_id, model_id]
             part.members[sensor_id] = member
             part.content = sum_updates([part.content, update])
         else:
             part = PartialSum({sensor_id: member}, sum_updates([update]))
-            self._open_sums[round_id] = part
+            self._open_sums[round_id, model_id] = part
         self._parts[round_id, sensor_id] = part
 
     def freeze_parts(self, round_id: int, sensor_ids: list[str]) -> list[PartialSum]:
         """Return the parts whose members are all in `sensor_ids`. They no longer change."""
-        self._open_sums.pop(round_id, None)
+        self._open_sums = {key: part for key, part in self._open_sums.items() if key[0] != round_id}
         requested_ids = set(sensor_ids)
         parts = dict.fromkeys(self._parts.get((round_id, sensor_id)) for sensor_id in sensor_ids)
         return [part for part in parts if part is not None and part.members.keys() <= requested_ids]
@@ -58,5 +61,5 @@ class UpdatePool:
             del self._parts[round_id, member_id]
         if isinstance(part.content, Update):
             self._separate_bytes -= part.content.delta.nbytes
-        elif self._open_sums.get(round_id) is part:
-            del self._open_sums[round_id]
+        else:
+            self._open_sums = {key: item for key, item in self._open_sums.items() if item is not part}
