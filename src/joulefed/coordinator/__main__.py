@@ -104,6 +104,7 @@ async def _run_worker(worker: Worker, server: Server) -> None:
         server.serve_clients(worker),
         worker.run_partition(),
         worker.run_retention(),
+        worker.follow_slow_replicas(),
         worker.blobs.run_repair(worker.is_round_active),
     )
 

@@ -21,11 +21,13 @@ from aiohttp.http import HttpProcessingError
 
 from joulefed.errors import UnavailableError
 from joulefed.protocol.membership import Membership, count_required_witnesses
+from joulefed.protocol.speed import SlowReplica
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.runtime.timeouts import limit_wait
 from joulefed.storage.etcd_records import Header, KeyRange, Record, append_checksum, build_snapshot
 from joulefed.storage.metadata import MEMBERS_KEY, Snapshot, SwapResult, get_newest_revision, parse_membership
+from joulefed.storage.slow_replicas import parse_slow_states
 
 # A proposal that a member forwards to a dead leader is dropped, and etcd reports that only after 5 s
 # plus two election timeouts.
@@ -98,6 +100,7 @@ class EtcdStore:
         self._has_own_member = has_own_member
         self._witness_priorities: dict[str, int] = {}  # By URL. The highest is asked first.
         self._witness_search_at_s = -math.inf
+        self._slow_states: dict[str, SlowReplica | None] = {}  # The slow replicas are asked last.
         self._urls = list(urls)
         self._url_index = 0
         self._latencies_s = deque([0.0, 0.0], LATENCY_SAMPLE_COUNT)
@@ -259,6 +262,7 @@ class EtcdStore:
                     self._adopt_cluster_id(url, own.header)
                     snapshot = max(snapshots, key=get_newest_revision)
                     self.membership = parse_membership(snapshot) or self.membership
+                    self._slow_states |= parse_slow_states(snapshot)
                     return snapshot
         ordinal = "further" if snapshots else "second"
         raise UnavailableError(
@@ -279,9 +283,11 @@ class EtcdStore:
         """Return none if `url` can be a quorum alone."""
         if all(len(membership.owner_names) == 1 for membership in memberships):
             return []
-        urls = dict.fromkeys(address.etcd_client_url for item in memberships for address in item.addresses)
+        addresses = [address for item in memberships for address in item.addresses]
+        are_slow = {item.etcd_client_url: bool(self._slow_states.get(item.name)) for item in addresses}
         return sorted(
-            (item for item in urls if item != url), key=lambda item: -self._witness_priorities.get(item, 0)
+            (item for item in are_slow if item != url),
+            key=lambda item: (are_slow[item], -self._witness_priorities.get(item, 0)),
         )
 
     def _check_cluster_id(self, url: str, header: Header) -> None:

@@ -126,6 +126,7 @@ class PeerSet:
     ) -> None:
         """`get_membership` returns the list of the whole cluster."""
         self._get_cluster_membership = get_membership
+        self.slow_names: frozenset[str] = frozenset()
         self._own_name = own_name
         self._partition = partition
         self._session = session
@@ -141,9 +142,9 @@ class PeerSet:
         return len(self._get_cluster_membership().list_colocated_partitions(self._partition))
 
     def get_ranked_peers(self) -> list[PeerReplica]:
-        """Return the peers in their order of succession, but those whose last write has failed at the end."""
+        """Return the peers in their order of succession, but the slow and then the failing ones last."""
         self.get_peers()
-        return sorted(self._ranked_peers, key=lambda peer: peer.is_failing)
+        return sorted(self._ranked_peers, key=lambda peer: (peer.is_failing, peer.name in self.slow_names))
 
     def get_peers(self) -> list[PeerReplica]:
         """Return a list that the caller may reorder. At first, the likely owner and its successor lead."""

@@ -94,12 +94,17 @@ class ReplicatedBlobStore:
         membership = self._get_membership()
         is_colocated = membership.find_group(ref.partition) is membership.find_group(self._local.partition)
         peers = (self._peer_set if is_colocated else self._get_peer_set(ref.partition)).get_peers()
+        peers.sort(key=lambda peer: peer.name in self._peer_set.slow_names)
         source, data = await read_with_hedging([self._local, *peers], ref)
         if source is not self._local:
             peers.sort(key=lambda peer: peer is not source)  # A paused peer delays only one read.
             if ref.partition == self._local.partition and self._local.is_retained(ref):
                 self._writes.start_task(self._local.write_blob(ref, data))
         return data
+
+    def set_slow_replicas(self, names: Collection[str]) -> None:
+        """Ask these last, for reads and for the writes that go only to a majority."""
+        self._peer_set.slow_names = frozenset(names)
 
     def get_routes(self) -> list[web.RouteDef]:
         """Return the peer endpoints. The caller must restrict them to replica certificates."""

@@ -18,6 +18,7 @@ from joulefed.coordinator.state.takeover import (
 from joulefed.coordinator.worker.cluster_clock import ClusterClock
 from joulefed.protocol.codec import rank_replicas
 from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.speed import Resource, SlowReplica
 from joulefed.storage.metadata import Entry
 from tests.support.memory_log import MemoryLog
 
@@ -156,3 +157,33 @@ def test_failed_probe_after_the_last_write_shortens_the_timeout_of_the_first_sta
     assert [
         item.schedule_failover(view, NAMES, 10.0, 11.9, probe_failed_at_s) for item in policies
     ] == expected_s
+
+
+def mark_slow(view, names):
+    return replace(view, slow_replicas={name: SlowReplica(name, Resource.CPU, 0.1) for name in names})
+
+
+@pytest.mark.parametrize(
+    ("owner", "slow_names", "expected_s"),
+    [
+        ("a", "", [math.inf, math.inf, math.inf]),
+        ("a", "a", [math.inf, 10.0, 12.0]),
+        ("a", "b", [math.inf, math.inf, math.inf]),
+        ("b", "b", [10.0, math.inf, 12.0]),
+        ("a", "ab", [math.inf, math.inf, 10.0]),
+        ("a", "abc", [math.inf, math.inf, math.inf]),
+    ],
+)
+def test_only_a_faster_standby_takes_over_from_a_slow_owner(owner, slow_names, expected_s):
+    view = mark_slow(build_view(owner, RoundPhase.OPEN), slow_names)
+    assert [TakeoverPolicy(name, 0, 2.0).schedule_handover(view, NAMES, 10.0) for name in NAMES] == expected_s
+
+
+def test_slow_replica_reclaims_nothing_but_is_the_last_to_replace_a_failed_owner():
+    view = mark_slow(build_view("b"), "a")
+    slow = TakeoverPolicy("a", 0, 2.0)
+    healthy = TakeoverPolicy("c", 0, 2.0)
+    assert slow.schedule_rebalancing(view, NAMES, 0.0, 0.0) == math.inf
+    due_times_s = [policy.schedule_failover(view, NAMES, 0.0, 0.0) for policy in (healthy, slow)]
+    assert due_times_s[0] < due_times_s[1] < math.inf
+    assert not slow.is_warm_standby(view, NAMES)

@@ -1,21 +1,17 @@
 import asyncio
 import math
-from unittest.mock import AsyncMock, Mock
-from urllib.parse import urlsplit
 
 import pytest
-from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
 from joulefed.coordinator.api.operator.control import Controls
 from joulefed.coordinator.log.records import get_head_key
 from joulefed.coordinator.state.takeover import TakeoverPolicy
-from joulefed.coordinator.worker import partition_worker
-from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import UnavailableError
-from joulefed.protocol.membership import Member, Membership, ReplicaAddress
-from joulefed.protocol.operator import Resumption, SettingsChange
-from joulefed.supervisor.start_gate.api import _handle_link_test
+from joulefed.protocol.membership import Member
+from joulefed.protocol.operator import Resumption
+from joulefed.protocol.speed import Resource, SlowReplica
+from joulefed.storage.slow_replicas import encode_slow_state
 from tests.support.memory_log import GATEWAY
 from tests.support.messages import CONNECT
 from tests.support.waiting import wait_until
@@ -70,106 +66,18 @@ async def test_owner_is_busy_only_while_a_request_waits_for_a_swap(running):
     await wait_until(lambda: owner.busy_since_s == math.inf)
 
 
-@pytest.mark.parametrize("has_standbys", [False, True])
-async def test_owner_that_can_store_only_empty_blobs_yields_to_a_standby(running, monkeypatch, has_standbys):
-    worker, _, _ = running
-    write_to_majority, sleep, delays_s = worker.blobs.write_to_majority, asyncio.sleep, []
-
-    async def write_empty_blob(kind, round_id, data, *arguments):
-        if data:
-            raise UnavailableError("no majority stored the segment")
-        return await write_to_majority(kind, round_id, data, *arguments)
-
-    async def record_delay(delay_s, *arguments):
-        if asyncio.current_task() is running[1]:
-            delays_s.append(delay_s)
-            delay_s = 0
-        await sleep(delay_s, *arguments)
-
-    if has_standbys:
-        monkeypatch.setattr(type(worker.membership), "owner_names", [worker.config.name, "standby"])
-    monkeypatch.setattr(worker.blobs, "write_to_majority", write_empty_blob)
-    monkeypatch.setattr(asyncio, "sleep", record_delay)
-    for _ in range(2):
-        (owner := worker.owner).submit_request(GATEWAY, CONNECT, lambda _: None)
-        await wait_until(lambda owner=owner: worker.owner not in (None, owner))
-    assert [delay_s > worker.config.failover_timeout_s for delay_s in delays_s] == [False, has_standbys]
-
-
-async def test_owner_that_receives_no_large_message_yields_until_it_does(running, monkeypatch):
-    worker, _, _ = running
-    standby = Member(replace(worker.config.address, name="standby"))
-    membership = replace(worker.membership, members=(*worker.membership.members, standby))
+async def test_standby_takes_the_partition_of_an_owner_that_becomes_slow(running, monkeypatch):
+    worker, _, store = running
+    previous = worker.owner
+    other = Member(replace(worker.config.address, name="other"))
+    membership = replace(worker.membership, members=(*worker.membership.members, other))
     monkeypatch.setattr(type(worker), "membership", membership)
-    send_request = AsyncMock(side_effect=UnavailableError("no response"))
-    monkeypatch.setattr(partition_worker, "send_http_request", send_request, raising=False)
-    monkeypatch.setattr(partition_worker, "LINK_RETEST_INTERVAL_S", 0.05, raising=False)
-    monkeypatch.setattr(partition_worker, "BACKOFF_FACTOR", 0.0)
     monkeypatch.setattr(TakeoverPolicy, "schedule_failover", lambda *_: math.inf)
-    monkeypatch.setattr(TakeoverPolicy, "schedule_rebalancing", lambda *_: -math.inf)
-    controls = Controls(worker, GATEWAY)
-    await controls.update_settings(SettingsChange({"deadline_s": 0.3}))
-    await controls.resume_rounds(Resumption(0.0))
+    monkeypatch.setattr(TakeoverPolicy, "schedule_rebalancing", lambda *_: math.inf)
+    head = replace(worker.tracker.view.heads[0], owner="other")
+    await worker.tracker.swap_values({}, {get_head_key(0): head})
+    await wait_until(lambda: worker.owner is None)
 
-    await wait_until(lambda: send_request.await_count >= 4)
-    assert worker.owner is None
-    send_request.side_effect, send_request.return_value = None, (200, b"")
-    await wait_until(lambda: worker.owner is not None)
-
-
-@pytest.mark.parametrize(
-    ("round_bytes", "rates_bytes_per_s", "is_sufficient"),
-    [
-        (10**7, [375e3, 375e3], True),
-        (10**9, [375e3, 375e3], False),
-        (10**9, [1e8, 375e3], True),
-        (10**9, [1e8, 375e3, 375e3, 375e3], False),
-        (10**9, [1e8, 1e8, 375e3, 375e3], True),
-    ],
-)
-async def test_link_from_a_majority_must_carry_the_largest_round(
-    store, monkeypatch, round_bytes, rates_bytes_per_s, is_sufficient
-):
-    rates = {f"host-{index}": rate for index, rate in enumerate([0, *rates_bytes_per_s])}
-    members = tuple(Member(ReplicaAddress(name, name, 1000)) for name in rates)
-    membership = Membership(partition_count=2, members=members)
-    config = Mock(failover_timeout_s=2.0, time_scale=1.0, seed_membership=membership)
-    config.name = "host-0"
-    tracker = ViewTracker(store, await store.read_snapshot(), 1.0)
-    worker = partition_worker.Worker(
-        config, 0, tracker, Mock(get_round_sizes=lambda: {1: round_bytes, 2: 0}), Mock()
-    )
-
-    async def send_request(_, url, timeout_s):
-        response = await _handle_link_test(make_mocked_request("GET", url))
-        size_bytes = len(response.body.decode())
-        if size_bytes > timeout_s * rates[urlsplit(url).hostname]:
-            raise UnavailableError("no response")
-
-    monkeypatch.setattr(partition_worker, "send_http_request", send_request)
-    monkeypatch.setattr(TakeoverPolicy, "schedule_failover", lambda *_: 0.0)
-    assert await worker._test_link() == is_sufficient
-    assert (worker._schedule_takeover() == 0.0) == is_sufficient
-
-
-async def test_replaced_owner_tests_its_link_before_it_reclaims(running, monkeypatch):
-    worker, _, _ = running
-    previous, test_link = worker.owner, AsyncMock(side_effect=[False, True])
-    monkeypatch.setattr(worker, "_test_link", test_link)
-    monkeypatch.setattr(TakeoverPolicy, "schedule_failover", lambda *_: math.inf)
-    monkeypatch.setattr(TakeoverPolicy, "schedule_rebalancing", lambda *_: -math.inf)
-    await worker.tracker.swap_values({}, {get_head_key(0): worker.tracker.view.heads[0]})
+    await store.compare_and_swap({}, encode_slow_state("other", SlowReplica("other", Resource.CPU, 0.1)))
     await wait_until(lambda: worker.owner not in (None, previous))
-    assert test_link.await_count == 2
-
-
-async def test_interrupted_link_test_is_repeated(running, monkeypatch):
-    worker, _, _ = running
-    test_link = AsyncMock(side_effect=asyncio.Event().wait)
-    monkeypatch.setattr(worker, "_test_link", test_link)
-    controls = Controls(worker, GATEWAY)
-    await controls.update_settings(SettingsChange({"deadline_s": 0.1}))
-    await controls.resume_rounds(Resumption(0.0))
-    await wait_until(lambda: test_link.await_count == 1 and not worker.owner.partition.is_round_active)
-    await worker.tracker.swap_values({}, {get_head_key(0): worker.tracker.view.heads[0]})
-    await wait_until(lambda: test_link.await_count == 2)
+    assert worker.tracker.view.heads[0].owner == worker.config.name

@@ -20,9 +20,11 @@ from joulefed.protocol.messages import Cohort
 from joulefed.protocol.models import DEFAULT_MODEL_ID, DEFAULT_MODEL_NAME
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
+from joulefed.protocol.speed import SlowReplica
 from joulefed.protocol.training import TrainingState
 from joulefed.storage.metadata import Snapshot, list_epoch_keys, parse_membership
 from joulefed.storage.refs import LOG_TIERS, BlobKind, BlobRef
+from joulefed.storage.slow_replicas import parse_slow_states
 
 ROUND_KEY = "round"
 CONTROL_KEY = "control"
@@ -295,6 +297,7 @@ class View(Stored, frozen=True, kw_only=True):
     heads: list[Head]
     membership: Membership | None = None
     commands: CommandLog = CommandLog()
+    slow_replicas: dict[str, SlowReplica] = msgspec.field(default_factory=dict)  # By name.
 
     @property
     def status_revision(self) -> int:
@@ -361,11 +364,15 @@ def parse_view(snapshot: Snapshot, previous: View | None = None) -> View:
 
     control = parse_value(CONTROL_KEY, Control)
     head_keys = map(get_head_key, range(control.partition_count))
+    membership = parse_membership(snapshot)
+    removed_names = membership.removed_names if membership else ()
+    slow_states = parse_slow_states(snapshot).items()
     return View(
         revisions=revisions,
         round=parse_value(ROUND_KEY, RoundEntry),
         control=control,
         heads=[parse_value(key, Head) if key in snapshot else Head() for key in head_keys],
-        membership=parse_membership(snapshot),
+        membership=membership,
+        slow_replicas={name: state for name, state in slow_states if state and name not in removed_names},
         commands=parse_value(COMMANDS_KEY, CommandLog) if COMMANDS_KEY in snapshot else CommandLog(),
     )

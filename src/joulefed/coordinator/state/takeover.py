@@ -16,6 +16,8 @@ record, so its other partitions do not hide the failure.
 Most of that timeout is an allowance for a busy owner. So when a heartbeat is overdue, a standby *probes* the
 supervisor of the owner's replica, which is idle under any load. If that is silent too, the machine is down or
 cut off, and the first standby takes over after half of the timeout.
+
+A replica that has found itself slow (`supervisor/speed/`) ranks last, and loses its partitions at once.
 """
 
 import math
@@ -26,6 +28,7 @@ import msgspec
 from joulefed.coordinator.log.records import ROUND_KEY, View, get_head_key
 from joulefed.protocol.codec import rank_replicas
 from joulefed.storage.metadata import Snapshot
+from joulefed.storage.slow_replicas import SLOW_KEY_PREFIX, move_slow_to_end
 
 LIVENESS_KEY_PREFIX = "liveness/"
 HEARTBEAT_REQUEST_KEY = "heartbeat-request"
@@ -34,6 +37,7 @@ HEARTBEAT_REQUEST_KEY = "heartbeat-request"
 PROBE_FACTOR = 0.35  # An owner sends its heartbeat shortly before.
 UNREACHABLE_FACTOR = 0.5  # The timeout after a failed probe.
 RANK_DELAY_FACTOR = 0.5  # Each further standby's additional wait.
+HANDOVER_RANK_DELAY_FACTOR = 1.0  # The same if the owner is slow. It still serves meanwhile.
 RECOVERY_GRACE_FACTOR = 0.3  # The owner's time for a heartbeat after an outage of the metadata store.
 
 REBALANCE_DELAY_S = 5.0
@@ -55,6 +59,7 @@ class Liveness:
         self.silent_since_s = [math.inf] * partition_count  # Infinity if no write is outstanding.
         self.requested_at_s = -math.inf  # Of the newest heartbeat request.
         self.round_changed_at_s = -math.inf
+        self.slow_changed_at_s = -math.inf  # Of the set of slow replicas.
         self._partitions = {get_head_key(partition): partition for partition in range(partition_count)}
 
     def record_changes(self, changes: Snapshot, view: View, time_s: float) -> None:
@@ -68,6 +73,8 @@ class Liveness:
                 self.silent_since_s[partition] = math.inf if view.round.has_ended else time_s
         if ROUND_KEY in changes:
             self.round_changed_at_s = time_s
+        if any(key.startswith(SLOW_KEY_PREFIX) for key in changes):
+            self.slow_changed_at_s = time_s
 
     def _list_served_partitions(self, key: str, value: bytes, view: View) -> list[int]:
         if not key.startswith(LIVENESS_KEY_PREFIX):
@@ -87,7 +94,7 @@ class TakeoverPolicy(NamedTuple):
 
     def is_warm_standby(self, view: View, owner_names: list[str]) -> bool:
         """Return whether to follow the log: to reclaim the partition, or to survive the next failure."""
-        ranking = rank_replicas(owner_names, self.partition, len(view.heads))
+        ranking = self._rank_owners(view, owner_names)
         down_names = set(owner_names[: len(view.heads)]) - {head.owner for head in view.heads}
         owner = view.heads[self.partition].owner
         successors = [name for name in ranking if name != owner and name not in down_names]
@@ -103,7 +110,7 @@ class TakeoverPolicy(NamedTuple):
         probe_failed_at_s: float = -math.inf,
     ) -> float:
         """Return when to replace the owner, given that the store has been available since that time."""
-        ranking = rank_replicas(owner_names, self.partition, len(view.heads))
+        ranking = self._rank_owners(view, owner_names)
         owner = view.heads[self.partition].owner
         if self.name not in ranking:
             return math.inf
@@ -116,11 +123,19 @@ class TakeoverPolicy(NamedTuple):
             silent_since_s + self.timeout_s, available_since_s + RECOVERY_GRACE_FACTOR * self.timeout_s
         )
 
+    def schedule_handover(self, view: View, owner_names: list[str], since_s: float) -> float:
+        """Return when to take the partition from a slow owner. That has been possible since `since_s`."""
+        owner = view.heads[self.partition].owner
+        ranking = [name for name in self._rank_owners(view, owner_names) if name not in view.slow_replicas]
+        if owner not in view.slow_replicas or self.name not in ranking:
+            return math.inf
+        return since_s + ranking.index(self.name) * HANDOVER_RANK_DELAY_FACTOR * self.timeout_s
+
     def schedule_rebalancing(
         self, view: View, owner_names: list[str], round_changed_at_s: float, ready_since_s: float
     ) -> float:
         """Return when to take the partition from a healthy owner that ranks after this replica."""
-        ranking = rank_replicas(owner_names, self.partition, len(view.heads))
+        ranking = self._rank_owners(view, owner_names)
         owner = view.heads[self.partition].owner
         if self.name not in ranking or owner not in ranking[ranking.index(self.name) :]:
             return math.inf
@@ -130,3 +145,7 @@ class TakeoverPolicy(NamedTuple):
         return min(
             max(ready_since_s + REBALANCE_DELAY_S, idle_at_s), ready_since_s + MID_ROUND_REBALANCE_DELAY_S
         )
+
+    def _rank_owners(self, view: View, owner_names: list[str]) -> list[str]:
+        ranking = rank_replicas(owner_names, self.partition, len(view.heads))
+        return move_slow_to_end(ranking, view.slow_replicas)

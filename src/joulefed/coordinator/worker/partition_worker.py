@@ -34,7 +34,6 @@ from joulefed.coordinator.state.takeover import (
     FETCH_PERIOD_S,
     HEARTBEAT_REQUEST_KEY,
     PROBE_FACTOR,
-    RANK_DELAY_FACTOR,
     UNREACHABLE_FACTOR,
     TakeoverPolicy,
 )
@@ -48,32 +47,23 @@ from joulefed.coordinator.worker.views import RETRY_INTERVAL_S, MetadataUnavaila
 from joulefed.errors import UnavailableError
 from joulefed.protocol.endpoints import (
     GATE_STATUS_PATH,
-    LINK_TEST_BYTES,
-    LINK_TEST_PATH,
-    MAX_LINK_TEST_BYTES,
     PARTITION_FIGURES,
     Endpoint,
     ParametersT,
     ResultT,
 )
-from joulefed.protocol.membership import Membership, is_majority
+from joulefed.protocol.membership import Membership
 from joulefed.protocol.operator import Parameters
-from joulefed.runtime.http import send_http_request
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.runtime.timeouts import limit_wait
 from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
+from joulefed.storage.slow_replicas import get_slow_key
 
 CLAIM_ATTEMPT_COUNT = 5
 FIGURES_TIMEOUT_S = 2.0
-REPEATED_FAILURE_WINDOW_S = 120.0
 HUNG_STEP_TIMEOUT_S = 2.0  # A replaced owner's last step may end by itself within this time.
-BACKOFF_FACTOR = 3.0  # Failover timeouts: enough for a heartbeat request and a standby's takeover.
-LINK_TEST_FACTOR = 2.0  # Failover timeouts.
-LINK_RATE_FACTOR = 2.0  # Of the rate at which the largest retained round takes the whole deadline.
-LINK_RETEST_INTERVAL_S = 5.0  # Per LINK_TEST_BYTES, so that the tests leave most of a slow link to the blobs.
-MAX_LINK_RETEST_INTERVAL_S = 60.0
 PROBE_TICK_COUNT = (
     30  # A handshake and a request need fewer iterations of the event loop, however busy it is.
 )
@@ -104,9 +94,6 @@ class Worker:
         self._head_key = get_head_key(index)
         self._takeover = TakeoverPolicy(config.name, index, config.failover_timeout_s, config.time_scale)
         self._probed_at_s = self._probe_failed_at_s = -math.inf
-        self._failed_at_s = self._backoff_until_s = -math.inf
-        self._has_failed_link_test = False
-        self._link_checked_round = tracker.view.round  # A bad link can interrupt its own test.
         self._seed_membership = config.seed_membership
         self._ready_since_s = time.monotonic()  # Since then, this standby has been able to own the partition.
 
@@ -137,8 +124,18 @@ class Worker:
                 logger.info("ownership_lost", owner=self.tracker.view.heads[self.index].owner)
             except* UnavailableError as group:
                 logger.warning("store_unavailable", cause=str(group.exceptions[0]))
-            self._ready_since_s = max(time.monotonic(), self._backoff_until_s)
-            await asyncio.sleep(max(RETRY_INTERVAL_S, self._backoff_until_s - time.monotonic()))
+            self._ready_since_s = time.monotonic()
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def follow_slow_replicas(self) -> None:
+        while True:
+            view = self.tracker.view
+            self.blobs.set_slow_replicas(view.slow_replicas.keys())
+            await self.tracker.wait_for_change(view, *self._list_member_keys())
+
+    def _list_member_keys(self) -> list[str]:
+        """Return the keys on which the order of the partition's replicas depends."""
+        return [MEMBERS_KEY, *(get_slow_key(member.name) for member in self.membership.members)]
 
     async def run_retention(self) -> None:
         while True:
@@ -184,9 +181,7 @@ class Worker:
     async def _wait_for_takeover(self) -> LogWriter:
         await self.tracker.read_view()
         while True:
-            await wait_for_first(self._watch_owner(), self._follow_log(), self._retest_link())
-            if self._schedule_failover() > time.monotonic() and not await self._test_link():
-                continue
+            await wait_for_first(self._watch_owner(), self._follow_log())
             if log := await self._claim_head(self.tracker.view):
                 return log
 
@@ -203,7 +198,7 @@ class Worker:
                 if not await self._probe_owner():
                     self._probe_failed_at_s = time_s
             else:
-                keys = (self._head_key, ROUND_KEY, HEARTBEAT_REQUEST_KEY, MEMBERS_KEY)
+                keys = (self._head_key, ROUND_KEY, HEARTBEAT_REQUEST_KEY, *self._list_member_keys())
                 await tracker.wait_for_change(tracker.view, *keys, timeout_s=min(due_s, probe_s) - time_s)
             if self.membership != membership:
                 self._ready_since_s = time.monotonic()
@@ -231,66 +226,14 @@ class Worker:
 
     def _schedule_takeover(self) -> float:
         tracker, liveness, names = self.tracker, self.tracker.liveness, self.membership.owner_names
-        failover_at_s = self._schedule_failover()
-        if self._has_failed_link_test:  # Every other standby has precedence.
-            return failover_at_s + len(names) * RANK_DELAY_FACTOR * self.config.failover_timeout_s
+        slow_since_s = max(liveness.slow_changed_at_s, self._ready_since_s)
         return min(
-            failover_at_s,
+            self._schedule_failover(),
+            self._takeover.schedule_handover(tracker.view, names, slow_since_s),
             self._takeover.schedule_rebalancing(
                 tracker.view, names, liveness.round_changed_at_s, self._ready_since_s
             ),
         )
-
-    def _choose_link_test_size(self) -> int:
-        deadline_s = self.tracker.view.round.settings.deadline_s / self.config.time_scale
-        fraction = min(LINK_RATE_FACTOR * LINK_TEST_FACTOR * self.config.failover_timeout_s / deadline_s, 1.0)
-        size_bytes = round(fraction * max(self.blobs.get_round_sizes().values(), default=0))
-        return min(max(size_bytes, LINK_TEST_BYTES), MAX_LINK_TEST_BYTES)
-
-    async def _test_link(self) -> bool:
-        """Return whether this replica and those whose large replies arrive in time are a majority."""
-        membership, timeout_s = self.membership, LINK_TEST_FACTOR * self.config.failover_timeout_s
-        path, names = f"{LINK_TEST_PATH}?size_bytes={self._choose_link_test_size()}", {self.config.name}
-        urls = {
-            address.name: address.supervisor_url + path
-            for address in membership.addresses
-            if address.name in membership.owner_names and address.name != self.config.name
-        }
-
-        async def request_reply(name: str) -> None:
-            with suppress(UnavailableError):
-                await send_http_request(self._session, urls[name], timeout_s)
-                names.add(name)
-
-        await asyncio.gather(*map(request_reply, urls))
-        self._has_failed_link_test = bool(urls) and not is_majority(names, membership.owner_names)
-        return not self._has_failed_link_test
-
-    async def _retest_link(self) -> None:
-        """Return once a link that has failed its test passes it. Until then, nothing is rebalanced."""
-        if not self._has_failed_link_test:
-            await asyncio.Future()
-        while not await self._test_link():
-            interval_s = LINK_RETEST_INTERVAL_S * self._choose_link_test_size() / LINK_TEST_BYTES
-            await asyncio.sleep(min(interval_s, MAX_LINK_RETEST_INTERVAL_S))
-
-    async def _watch_link(self) -> None:
-        """Yield the partition if a slow or lossy incoming link explains a lack of updates.
-
-        Such an owner still commits and answers probes, so no standby would replace it.
-        """
-        while True:
-            view, previous = self.tracker.view, self._link_checked_round
-            if view.round.round_id + view.round.has_ended == previous.round_id + previous.has_ended:
-                await self.tracker.wait_for_change(view, ROUND_KEY)
-                continue
-            is_published = view.round.version > previous.version
-            has_updates = view.heads[self.index].position.counts.update_count > 0
-            is_link_usable = (is_published and has_updates) or await self._test_link()
-            self._link_checked_round = view.round
-            if not is_link_usable:
-                self._backoff_until_s = time.monotonic() + BACKOFF_FACTOR * self.config.failover_timeout_s
-                raise UnavailableError("large replies arrive too slowly: check the rate and MTU of this link")
 
     async def _follow_log(self) -> None:
         """Apply each committed segment, so that a takeover has little to replay."""
@@ -304,8 +247,6 @@ class Worker:
     async def _claim_head(self, view: View) -> LogWriter | None:
         """Replay first and swap last, so that the head is never held by a worker that cannot serve."""
         position = view.heads[self.index].position
-        if view.heads[self.index].owner != self.config.name:
-            self._link_checked_round = view.round
         # A worker that reaches the metadata store but no majority of disks must leave the head to others.
         await self.blobs.write_to_majority(BlobKind.SEGMENT, position.round_id, b"")
         await self._replay_to_head(view)
@@ -362,20 +303,10 @@ class Worker:
                     await asyncio.create_task(self._run_owner(owner))
                 except* MetadataUnavailableError as group:
                     logger.warning("commits_interrupted", cause=str(group.exceptions[0]))
-                except* UnavailableError:
-                    self._record_blob_failure()
-                    raise
                 owner.log = await self._reopen_log()
         finally:
             self.owner = None
             owner.release_requests()
-
-    def _record_blob_failure(self) -> None:
-        """After a repeated failure, leave the partition to a standby. A bad link passes the empty blob."""
-        time_s = time.monotonic()
-        if time_s - self._failed_at_s < REPEATED_FAILURE_WINDOW_S and len(self.membership.owner_names) > 1:
-            self._backoff_until_s = time_s + BACKOFF_FACTOR * self.config.failover_timeout_s
-        self._failed_at_s = time_s
 
     async def _watch_ownership(self) -> None:
         """`run_commits` notices a successor only between its steps. A hung step would keep its requests."""
@@ -390,7 +321,6 @@ class Worker:
         async with asyncio.TaskGroup() as group:
             group.create_task(owner.run_commits())
             group.create_task(self._watch_ownership())
-            group.create_task(self._watch_link())
             if self.index == 0:
                 monitor = QualityMonitor(self.tracker, self._fetch_figures)
                 group.create_task(monitor.follow_rounds())
