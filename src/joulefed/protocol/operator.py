@@ -11,6 +11,7 @@ from joulefed.protocol.membership import MAX_PORT, REPLICA_NAME_PATTERN, MemberS
 from joulefed.protocol.outcomes import LabelPolicy, RoundPhase
 from joulefed.protocol.quality import Quality
 from joulefed.protocol.settings import ModelSettings, RoundSettings
+from joulefed.protocol.speed import SlowReplica
 from joulefed.protocol.training import TrainingState, VersionScore
 
 MAX_ROUNDS_PER_PAGE = 1000
@@ -194,6 +195,7 @@ class RoundSummary(Result, frozen=True, kw_only=True):
     stalls: tuple[Stall, ...] = ()  # Until the close.
     owners: tuple[str | None, ...] = ()  # By partition, at the end of a training round.
     validation: VersionScore | None = None  # Of a published `version`. Later records store it.
+    slow_replicas: tuple[SlowReplica, ...] = ()  # At the end of a training round.
 
 
 class RoundHistory(Result, frozen=True):
@@ -298,6 +300,7 @@ class ClusterStatus(Result, frozen=True, kw_only=True):
     rollback_version: int | None = None  # Only in the reply to a rollback: the version that it published.
     training: TrainingState = TrainingState()
     needs_validation: bool = False  # True for a custom model, which is unvalidated without a best version.
+    slow_replicas: tuple[SlowReplica, ...] = ()  # The others own their partitions.
 
 
 class Health(Result, frozen=True):
