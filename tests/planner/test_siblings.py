@@ -5,8 +5,8 @@ import pytest
 from joulefed.simulation.experiment import run_policy
 from tests.support.worlds import build_world
 
-# After the offers of the second round have arrived, and before any sensor wakes.
-HOLDER_FAILURE = 'event = [{kind = "gateway_outage", offset_s = 899, gateway_index = 0}]\n'
+# After the offers of the second round have arrived, and before its first hand-over is reported.
+HOLDER_FAILURE = 'event = [{kind = "gateway_outage", start_round = 1, offset_s = 0.5, gateway_index = 0}]\n'
 
 
 def simulate_rounds(round_count, keys, gateway_count=2):
@@ -27,12 +27,13 @@ def test_second_gateway_adds_few_requests_per_gateway(farm_sizes, slice_bytes):
     assert double.backhaul_requests_per_round < 1.5 * single.backhaul_requests_per_round
 
 
-@pytest.mark.parametrize("quorum", [10, 25, 40, 50])
+@pytest.mark.parametrize("quorum", [10, 30, 40, 50])
 def test_failure_of_a_holder_does_not_cost_the_round_of_a_single_farm(quorum):
     keys = f"fleet.farm_sizes = [70]\nround.quorum = {quorum}\nsensor.initial_charge = 1.0\n"
     simulate_rounds(2, keys + HOLDER_FAILURE)
 
 
-@pytest.mark.parametrize("farm_sizes", [[200, 20, 20], [130, 130, 130, 130]])
-def test_failure_of_a_holder_in_every_farm_does_not_cost_the_round(farm_sizes):
-    simulate_rounds(2, f"fleet.farm_sizes = {farm_sizes}\n{HOLDER_FAILURE}")
+@pytest.mark.parametrize(("farm_sizes", "quorum"), [([120, 30, 30], 120), ([130] * 4, 130), ([130] * 4, 300)])
+def test_failure_of_a_holder_in_every_farm_does_not_cost_the_round(farm_sizes, quorum):
+    keys = f"fleet.farm_sizes = {farm_sizes}\nround.quorum = {quorum}\nsensor.initial_charge = 1.0\n"
+    simulate_rounds(2, keys + HOLDER_FAILURE)

@@ -1,8 +1,9 @@
 """Which gateways of a farm with several may hold offers (journal/offers-with-siblings.md).
 
 A silent holder may have handed over any of its offers, so those sensors can get no other job at a sibling. No
-timeout ends that. Instead, a gateway holds offers only while the quota can be filled without it and without
-every sensor that it could be offered. The budget promise does not depend on this choice.
+timeout ends that. Instead, a gateway holds offers only while the quota could be filled without it and its
+offered sensors. The same must hold for the failure of one gateway in every farm, unless that would cost the
+round also without offers. The budget promise does not depend on these estimates.
 """
 
 import numpy as np
@@ -14,7 +15,7 @@ from joulefed.planner.types import Floats, Indexes, Mask
 def find_unsafe_holders(forecast: Forecast, offered: Indexes) -> Mask:
     """Return which gateways have a sibling, and could lose the round by failing with offers for `offered`."""
     tally, table = forecast.tally, forecast.state.ledger.gateways
-    has_sibling: Mask = table.count_siblings() > 0
+    has_sibling: Mask = (table.count_siblings() > 0) & ~table.is_disabled & (table.farm >= 0)
     if not has_sibling.any():
         return has_sibling
     progress, candidates = tally.progress, tally.candidates
@@ -22,14 +23,29 @@ def find_unsafe_holders(forecast: Forecast, offered: Indexes) -> Mask:
     expected_counts = np.bincount(candidates.options.farms, candidates.probabilities, len(job_counts))
     job_counts = np.minimum(job_counts, expected_counts)
     success_rate = min(progress.offload_rate, progress.local_rate)
-    # By gateway: the further jobs that its failure would require, beyond those of the other farms.
-    required_counts = np.bincount(progress.gateways, progress.yields, table.row_count) + forecast.target.quota
-    lacking_counts = required_counts / success_rate - (job_counts.sum() - job_counts[table.farm])
-    is_unsafe: Mask = has_sibling & (lacking_counts > 0)
-    if is_unsafe.any():
-        remaining_counts = np.minimum(_count_remaining_jobs(forecast, offered), job_counts[table.farm])
-        is_unsafe &= remaining_counts < lacking_counts
-    return is_unsafe
+    required_count = forecast.target.quota / success_rate
+    running_counts = np.bincount(progress.gateways, progress.yields, table.row_count) / success_rate
+
+    def count_after_failures(remaining_counts: Floats) -> float:
+        """Return the further jobs if every farm loses the gateway with the lowest of `remaining_counts`."""
+        counts = job_counts.copy()
+        np.minimum.at(counts, table.farm[has_sibling], (remaining_counts - running_counts)[has_sibling])
+        return float(counts.sum())
+
+    remaining_counts = _count_remaining_jobs(forecast, offered)
+    if count_after_failures(remaining_counts) < required_count:
+        min_count = forecast.target.quota - forecast.target.margin_count
+        if count_after_failures(_count_remaining_jobs(forecast, offered[:0])) >= min_count:
+            return has_sibling
+
+    # Its offers would still count against the farm's limit, which rises only late in the round.
+    allowances = tally.compute_farm_allowances()
+    offer_counts = np.bincount(forecast.state.ledger.reports.relay[offered], minlength=table.row_count)
+    job_counts = np.minimum(job_counts, allowances)
+    max_counts = np.minimum(job_counts[table.farm], np.maximum(allowances[table.farm] - offer_counts, 0.0))
+    other_counts = job_counts.sum() - job_counts[table.farm]
+    counts = other_counts + np.minimum(remaining_counts, max_counts) - running_counts
+    return np.asarray(has_sibling & (counts < required_count))
 
 
 def _count_remaining_jobs(forecast: Forecast, offered: Indexes) -> Floats:
