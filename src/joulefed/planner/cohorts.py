@@ -10,6 +10,7 @@ import numpy as np
 
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.types import Mask, PartitionForecast
+from joulefed.protocol.cohorts import find_next_start
 from joulefed.protocol.messages import Cohort
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.protocol.settings import RoundSettings
@@ -53,7 +54,7 @@ def choose_cohort(
     last_join_s = LAST_JOIN_FRACTION * settings.deadline_s
     first_join_s = max(FIRST_JOIN_FRACTION * settings.deadline_s, JOIN_DELAY_FACTOR * previous_delay_s)
     return Cohort(
-        start=(previous.start + previous.fraction) % 1.0 if previous else 0.0,
+        start=find_next_start(previous) if previous else 0.0,
         fraction=fraction,
         first_join_lead_s=settings.deadline_s - min(first_join_s, last_join_s / 2),
         last_join_lead_s=settings.deadline_s - last_join_s,

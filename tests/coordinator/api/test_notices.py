@@ -1,5 +1,7 @@
 from types import SimpleNamespace
 
+import pytest
+
 from joulefed.coordinator.api.gateway.notices import Notifier
 from joulefed.coordinator.api.gateway.replies import PUSHES_PER_TURN
 from joulefed.protocol.outcomes import RoundPhase
@@ -12,18 +14,28 @@ class Subscriber:
         self.owners = []
 
     def send_notice(self, message):
-        self.owners.append(decode_notice(message).owner)
+        self.notice = decode_notice(message)
+        self.owners.append(self.notice.owner)
 
 
-def create_notifier():
-    head = SimpleNamespace(owner="a")
+def create_notifier(partitions_per_process=3):
+    head = SimpleNamespace(owner="a", gateway_count=3000)
     entry = SimpleNamespace(phase=RoundPhase.OPEN)
     view = SimpleNamespace(revisions={}, heads=[head], status_revision=1, round=entry)
-    notifier = Notifier(SimpleNamespace(tracker=SimpleNamespace(view=view), index=0, owner=None))
+    worker = SimpleNamespace(tracker=SimpleNamespace(view=view), index=0, owner=None)
+    worker.process_workers = range(partitions_per_process)
+    worker.membership = SimpleNamespace(members="abc")
+    notifier = Notifier(worker)
     subscribers = [Subscriber() for _ in range(3 * PUSHES_PER_TURN)]
     for subscriber in subscribers:
         notifier.add_probe(subscriber)
     return notifier, view, subscribers
+
+
+@pytest.mark.parametrize(("partitions_per_process", "reconnection_s"), [(1, 4), (3, 4), (6, 9)])
+def test_reconnection_time_covers_all_gateways_of_the_owners_process(partitions_per_process, reconnection_s):
+    _, _, subscribers = create_notifier(partitions_per_process)
+    assert subscribers[0].notice.reconnection_s == reconnection_s
 
 
 async def test_new_status_follows_the_owners_pushes_but_does_not_delay_a_new_owner():
