@@ -1,18 +1,20 @@
 """CPU and memory of one `gateway run` process that serves a large farm, in real time.
 
 Reference sensors, each with its own socket, run rounds against a real cluster at a quorum of a quarter of
-the farm. The gateway's figures include the training of its offloaded jobs.
+the farm. The gateway's figures include the training of its offloaded jobs. With `--cpu-fraction`, the
+gateway is throttled from the second round on.
 """
 
 import argparse
 import asyncio
+import os
 import random
 import secrets
 import sys
 import tempfile
 import time
 from collections import Counter
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, ExitStack
 from pathlib import Path
 from typing import ClassVar
 
@@ -33,15 +35,16 @@ from joulefed.sensor.config import FileSensorConfig, GatewayAddress
 from joulefed.sensor.device import Sensor
 from joulefed.sensor.file_hardware import FileHardware
 from joulefed.sensor.transport import SensorTransport
-from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
+from load.command_line import parse_count, parse_duration, parse_fraction, report_progress, run_benchmark
 from load.daemons import build_gateway_config, run_gateway
-from load.resources import measure_cpu_time, measure_peak_rss
+from load.resources import measure_cpu_time, measure_peak_rss, throttle_processes
 
 TRAINER = load_trainer(ModelSettings())
 HOUR_COUNT = 240
 SENSORS_PER_PLOT = 4
 JOB_CPU_S = 0.1
 START_TIMEOUT_S = 120.0
+SUMMARY_FIELDS = ("quorum", "assigned_count", "update_count", "close_delay_s")
 
 
 class LoadHardware(FileHardware):
@@ -81,7 +84,7 @@ class LoadHardware(FileHardware):
         self.job_counts[state.name.lower()] += 1
 
 
-def enroll_farm(gateway, uri, sensor_count, period_s):
+def enroll_farm(gateway, uri, options):
     """Write the gateway's store and a CSV file of readings, and return the sensors' configurations."""
     directory = gateway.data_directory.parent
     times_s = int(time.time()) - 3600 * np.arange(HOUR_COUNT)[::-1]
@@ -89,17 +92,19 @@ def enroll_farm(gateway, uri, sensor_count, period_s):
     header = ",".join(("time", *TRAINER.channel_names))
     (directory / "readings.csv").write_text("".join(f"{line}\n" for line in (header, *rows)))
     configs, records = [], []
-    for index in range(sensor_count):
+    for index in range(options.sensors):
         config = FileSensorConfig(
             sensor_id=f"sensor-{index}",
             secret=secrets.token_bytes(16),
-            gateways=(GatewayAddress(gateway.gateway_id, uri, random.uniform(150e3, 4e6)),),
+            gateways=(
+                GatewayAddress(gateway.gateway_id, uri, options.goodput_bps or random.uniform(150e3, 4e6)),
+            ),
             readings_file=directory / "readings.csv",
             state_file=directory / "states" / f"{index}.json",
             incremental_uploads=False,  # Whole uploads are the higher load.
-            wake_window_s=min(period_s / 4, 30.0),
-            # Declared only: slower than an offload, so the planner fills the gateway's pool.
-            train_s=min(period_s / 2, 60.0),
+            wake_window_s=min(options.period / 4, 30.0),
+            # Declared only. By default slower than an offload, so the planner fills the gateway's pool.
+            train_s=options.train_s or min(options.period / 2, 60.0),
         )
         plot_id = f"plot-{index // SENSORS_PER_PLOT}"
         record = SensorRecord(
@@ -118,25 +123,43 @@ def enroll_farm(gateway, uri, sensor_count, period_s):
     return configs
 
 
-async def run_rounds(operator, gateway, fleet, round_count):
-    """Return the gateway's CPU time at the end of the boot phase and of each round, and its peak rate."""
-    cpu_times_s, peak_core_count = [], 0.0
-    cpu_s, now_s = measure_cpu_time([gateway]), time.monotonic()
-    while len(cpu_times_s) <= round_count:
-        await asyncio.sleep(1.0)
-        if gateway.poll() is not None:
-            raise JoulefedError(f"the gateway exited with code {gateway.returncode}")
-        previous_cpu_s, previous_s = cpu_s, now_s
-        cpu_s, now_s = measure_cpu_time([gateway]), time.monotonic()
-        peak_core_count = max(peak_core_count, (cpu_s - previous_cpu_s) / (now_s - previous_s))
-        status = await operator.get_status(include_replicas=False)
-        ended_count = status.round_id - (status.phase in (RoundPhase.OPEN, RoundPhase.CLOSED))
-        if ended_count >= len(cpu_times_s) and all(hardware.latencies_s for hardware in fleet):
-            if not cpu_times_s:
-                await operator.resume()
-                report_progress("all sensors have booted; round 1 opens at their next wake time")
-            cpu_times_s.append(cpu_s)
-    return cpu_times_s, peak_core_count
+def take_sensor_figures(fleet):
+    """Return the sensors' figures since the last call."""
+    latencies_s = np.concatenate([hardware.latencies_s for hardware in fleet])
+    job_counts = sum((hardware.job_counts for hardware in fleet), Counter())
+    figures = {
+        "job_counts": dict(job_counts),
+        "answered_sensor_count": sum(bool(hardware.latencies_s) for hardware in fleet),
+        "check_in_count": len(latencies_s),
+        "check_in_p50_p99_s": np.quantile(latencies_s, (0.5, 0.99)).round(3).tolist()
+        if len(latencies_s)
+        else [],
+    }
+    for hardware in fleet:
+        hardware.latencies_s.clear()
+        hardware.job_counts.clear()
+    return figures
+
+
+async def measure_phases(operator, gateway, fleet, round_count):
+    """Yield the figures of the boot phase and of each round."""
+    for round_id in range(round_count + 1):
+        started_cpu_s = measure_cpu_time([gateway])
+        while True:
+            await asyncio.sleep(1.0)
+            if gateway.poll() is not None:
+                raise JoulefedError(f"the gateway exited with code {gateway.returncode}")
+            status = await operator.get_status(include_replicas=False)
+            ended_count = status.round_id - (status.phase in (RoundPhase.OPEN, RoundPhase.CLOSED))
+            if ended_count >= round_id and (round_id or all(hardware.latencies_s for hardware in fleet)):
+                break
+        figures = {"cpu_s": round(measure_cpu_time([gateway]) - started_cpu_s, 2)}
+        if round_id:
+            summary = next(item for item in await operator.list_rounds(2) if item.round_id == round_id)
+            figures |= {name: getattr(summary, name) for name in SUMMARY_FIELDS}
+        else:
+            await operator.resume()
+        yield figures | take_sensor_figures(fleet)
 
 
 async def measure_gateway(options):
@@ -156,8 +179,9 @@ async def measure_gateway(options):
         port = stack.enter_context(reserve_ports("127.0.0.1"))
         config = build_gateway_config(cluster, "farm", listen_port=port, job_cpu_s=JOB_CPU_S)
         uri = f"{'coap+tcp' if options.transport == 'tcp' else 'coap'}://127.0.0.1:{port}"
-        sensor_configs = enroll_farm(config, uri, options.sensors, options.period)
+        sensor_configs = enroll_farm(config, uri, options)
         gateway = stack.enter_context(run_gateway(config))
+        gateway.cpu_affinity([max(os.sched_getaffinity(0))])
         async with asyncio.timeout(START_TIMEOUT_S):
             while gateway.poll() is None and not (config.data_directory / "model.bin").exists():
                 await asyncio.sleep(0.1)
@@ -167,20 +191,21 @@ async def measure_gateway(options):
         for arguments in zip(sensor_configs, fleet, transports, strict=True):
             stack.callback(asyncio.create_task(Sensor(*arguments, TRAINER).run()).cancel)
         async with asyncio.timeout(START_TIMEOUT_S + (options.rounds + 2) * options.period):
-            cpu_times_s, peak_core_count = await run_rounds(operator, gateway, fleet, options.rounds)
-        latencies_s = np.concatenate([hardware.latencies_s for hardware in fleet])
+            with ExitStack() as throttling:
+                phases = []
+                async for phase in measure_phases(operator, gateway, fleet, options.rounds):
+                    report_progress(str(phase))
+                    phases.append(phase)
+                    if len(phases) == 2 and options.cpu_fraction < 1:
+                        throttling.enter_context(
+                            throttle_processes(gateway.send_signal, options.cpu_fraction)
+                        )
         return {
             "sensor_count": options.sensors,
             "transport": options.transport,
-            "round_count": options.rounds,
             "published_count": (await operator.get_status()).model_version,
-            "job_counts": dict(sum((hardware.job_counts for hardware in fleet), Counter())),
-            "check_in_count": len(latencies_s),
-            "check_in_p50_s": float(np.quantile(latencies_s, 0.5)),
-            "check_in_p99_s": float(np.quantile(latencies_s, 0.99)),
-            "boot_cpu_s": cpu_times_s[0],
-            "round_cpu_s": np.diff(cpu_times_s).round(2).tolist(),
-            "peak_core_count": peak_core_count,
+            "boot": phases[0],
+            "rounds": phases[1:],
             "peak_rss_bytes": measure_peak_rss([gateway]),
             "violation_count": (await audit_cluster(cluster.client_config)).violation_count,
         }
@@ -191,6 +216,9 @@ if __name__ == "__main__":
     parser.add_argument("--sensors", type=parse_count, default=1000)
     parser.add_argument("--rounds", type=parse_count, default=3)
     parser.add_argument("--period", type=parse_duration, default=120.0, help="seconds between rounds")
+    parser.add_argument("--cpu-fraction", type=parse_fraction, default=1.0, help="of the gateway's core")
+    parser.add_argument("--goodput-bps", type=parse_count, help="default: 150,000 to 4 million, at random")
+    parser.add_argument("--train-s", type=parse_duration, help="declared duration of a local job")
     parser.add_argument("--transport", choices=["udp", "tcp"], default="udp")
     parser.add_argument("--replicas", type=int, choices=[1, 3], default=3)
     parser.add_argument("--policy", type=PolicyName, default=PolicyName.INCREMENTAL)

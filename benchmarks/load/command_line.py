@@ -27,6 +27,12 @@ def parse_duration(text: str) -> float:
     return float(text)
 
 
+def parse_fraction(text: str) -> float:
+    if not 0 < float(text) < 1:
+        raise argparse.ArgumentTypeError(f"{text} is not between 0 and 1")
+    return float(text)
+
+
 def report_progress(message: str) -> None:
     print(message, file=sys.stderr, flush=True)
 

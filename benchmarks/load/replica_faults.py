@@ -5,7 +5,6 @@ import asyncio
 import json
 import math
 import signal
-import threading
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Iterable, Sequence
@@ -16,11 +15,11 @@ from typing import NamedTuple
 from joulefed.client.operator import OperatorClient
 from joulefed.deployment.local import LocalCluster
 from joulefed.errors import InputError
-from load.command_line import parse_duration, report_progress
+from load.command_line import parse_duration, parse_fraction, report_progress
 from load.links import RateLimiter, drop_generator_packets, drop_peer_packets
+from load.resources import throttle_processes
 
 RESTART_DELAY_S = 10.0
-THROTTLE_PERIOD_S = 0.1
 READY_TIMEOUT_S = 300.0
 MIN_START_S = 2.0  # Of a replica. By then, a power cut that is late has begun.
 LOG_EVENTS = ("ownership_acquired", "commits_interrupted")
@@ -66,12 +65,6 @@ def parse_fault(kind: str, text: str) -> ReplicaFault:
         return ReplicaFault(kind, role, float(time_text), 0.0)
     except ValueError:
         raise argparse.ArgumentTypeError(f"{time_text!r} is not seconds, quorum or publication") from None
-
-
-def parse_fraction(text: str) -> float:
-    if not 0 < float(text) < 1:
-        raise argparse.ArgumentTypeError(f"{text} is not between 0 and 1")
-    return float(text)
 
 
 def add_fault_options(parser: argparse.ArgumentParser) -> None:
@@ -168,7 +161,9 @@ class FaultInjector:
                         cluster.signal_replica(name, signal.SIGSTOP)
                         stack.callback(cluster.signal_replica, name, signal.SIGCONT)
                     case "throttle":
-                        self._start_throttling(name, stack)
+                        # Like a hypervisor, this stops every process of the replica, and etcd too.
+                        send_signal = partial(cluster.signal_replica, name)
+                        stack.enter_context(throttle_processes(send_signal, self._options.cpu_fraction))
                     case "slow-link":
                         rate_mbps = self._options.link_fraction * self._options.link_mbps
                         stack.enter_context(self._limit_rate(name, rate_mbps))
@@ -186,23 +181,6 @@ class FaultInjector:
         self._cluster.start_replica(name)
         await self._operator.wait_until_ready(READY_TIMEOUT_S)
         report_progress(f"{name} is ready again at Unix time {time.time():.2f}")
-
-    def _start_throttling(self, name: str, stack: ExitStack) -> None:
-        """Like a hypervisor, this stops every process of the replica, and etcd too."""
-        fraction = self._options.cpu_fraction
-        is_stopped = threading.Event()
-
-        def run_duty_cycle() -> None:
-            while not is_stopped.is_set():
-                self._cluster.signal_replica(name, signal.SIGSTOP)
-                time.sleep(THROTTLE_PERIOD_S * (1 - fraction))
-                self._cluster.signal_replica(name, signal.SIGCONT)
-                time.sleep(THROTTLE_PERIOD_S * fraction)
-
-        thread = threading.Thread(target=run_duty_cycle)
-        thread.start()
-        stack.callback(thread.join)
-        stack.callback(is_stopped.set)
 
 
 def count_log_events(cluster: LocalCluster, event: str) -> Counter[int]:

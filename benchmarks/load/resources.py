@@ -2,10 +2,11 @@
 
 import os
 import re
+import signal
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
@@ -14,6 +15,7 @@ import numpy as np
 import psutil
 
 SAMPLE_INTERVAL_S = 0.25
+THROTTLE_PERIOD_S = 0.1
 SAMPLES_PER_SCAN = 4  # Listing the processes and the blobs costs more than reading the counters.
 # A worker's main thread runs its event loop. Its other threads hash, write and read blobs.
 CPU_COMPONENTS = ("etcd", "supervisor", "event_loops", "worker_threads")
@@ -214,3 +216,24 @@ class ReplicaMonitor:
                     if name not in self._blob_sizes:
                         with suppress(FileNotFoundError):
                             self._blob_sizes[name] = Path(directory, name).stat().st_size
+
+
+@contextmanager
+def throttle_processes(send_signal: Callable[[signal.Signals], object], fraction: float) -> Iterator[None]:
+    """Let the processes that `send_signal` reaches run for only `fraction` of the time."""
+    is_stopped = threading.Event()
+
+    def run_duty_cycle() -> None:
+        while not is_stopped.is_set():
+            send_signal(signal.SIGSTOP)
+            time.sleep(THROTTLE_PERIOD_S * (1 - fraction))
+            send_signal(signal.SIGCONT)
+            time.sleep(THROTTLE_PERIOD_S * fraction)
+
+    thread = threading.Thread(target=run_duty_cycle)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_stopped.set()
+        thread.join()
