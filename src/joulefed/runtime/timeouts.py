@@ -2,10 +2,13 @@
 
 import asyncio
 import math
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
 TICK_COUNT = 10
+
+_TICK_ORIGIN_S = time.monotonic()
 
 
 class _Countdown:
@@ -37,6 +40,19 @@ async def limit_wait(timeout_s: float, tick_count: int = TICK_COUNT) -> AsyncIte
             yield
         finally:
             countdown.timer.cancel()
+
+
+def compute_tick_delay(interval_s: float) -> float:
+    """Return the time until a multiple of `interval_s`, which is half to one and a half intervals away.
+
+    The periodic tasks of a process then share their wake-ups, which cost more than most of their work.
+    """
+    delay_s = interval_s - (time.monotonic() - _TICK_ORIGIN_S) % interval_s
+    return delay_s if 2 * delay_s > interval_s else delay_s + interval_s
+
+
+async def wait_for_tick(interval_s: float) -> None:
+    await asyncio.sleep(compute_tick_delay(interval_s))
 
 
 async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:

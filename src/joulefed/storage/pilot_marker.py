@@ -5,7 +5,6 @@ as would its operator. A new gateway could not tell, and must wait for the opera
 two active replicas creates this file. A pilot also creates it after a gap in its time (`ClockGapDetector`).
 """
 
-import asyncio
 import shutil
 import time
 from collections.abc import Callable
@@ -18,6 +17,7 @@ import structlog
 from joulefed.config import ReplicaConfig
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.membership import Membership
+from joulefed.runtime.timeouts import wait_for_tick
 from joulefed.storage.blobs import compute_digest
 
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
@@ -81,7 +81,7 @@ class ClockGapDetector:
     async def monitor_clock(self) -> NoReturn:
         while True:
             self._check_clock()
-            await asyncio.sleep(CLOCK_CHECK_INTERVAL_S)
+            await wait_for_tick(CLOCK_CHECK_INTERVAL_S)
 
     def record_gateway_offset(self, serial: str, offset_s: float, declared_offset_s: float = 0.0) -> None:
         """An offset that was known before a growth began does not block the gateway.

@@ -1,8 +1,10 @@
 """Whether a replica can store blobs. etcd preallocates its files, so it can run for long on a full disk."""
 
+import os
 import tempfile
 from contextlib import suppress
 from pathlib import Path
+from typing import IO
 
 PROBE_BYTES = 2**21  # About a version of the reference model.
 
@@ -11,7 +13,7 @@ def find_disk_error(data_directory: Path) -> str:
     """Return why a write fails, or an empty string. The file has no name, and is never synced."""
     try:
         with tempfile.TemporaryFile(dir=data_directory) as file:
-            file.write(bytes(PROBE_BYTES))
+            _reserve_space(file)
     except OSError as error:
         return f"cannot write to data_directory={data_directory}: {error.strerror}"
     directory = data_directory / "blobs"
@@ -22,6 +24,16 @@ def find_disk_error(data_directory: Path) -> str:
     except OSError as error:
         return f"cannot write to {directory}: {error.strerror}"
     return ""
+
+
+def _reserve_space(file: IO[bytes]) -> None:
+    """Allocating the blocks takes a tenth of the CPU time of writing them. Only a write decides a failure."""
+    try:
+        os.posix_fallocate(file.fileno(), 0, PROBE_BYTES)
+    except (AttributeError, OSError):  # macOS lacks the call, and some file systems refuse it.
+        file.write(bytes(PROBE_BYTES))
+    else:
+        file.write(bytes(1))
 
 
 def _probe_directory(directory: Path) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Mapping
 from pathlib import Path
@@ -13,7 +14,7 @@ from joulefed.config import ReplicaConfig
 from joulefed.errors import InputError
 from joulefed.runtime.fsync import replace_file
 from joulefed.runtime.tasks import wait_for_first
-from joulefed.runtime.timeouts import wait_for_event
+from joulefed.runtime.timeouts import compute_tick_delay, wait_for_event, wait_for_tick
 from joulefed.supervisor.certificate_files import (
     encode_revocation_list,
     load_certificates,
@@ -93,7 +94,7 @@ class EtcdMember:
                 with contextlib.suppress(OSError):  # The next poll tries again.
                     replace_file(path, content)
                     logger.warning("revocation_list_repaired", path=str(path))
-            await asyncio.sleep(LIST_POLL_INTERVAL_S)
+            await wait_for_tick(LIST_POLL_INTERVAL_S)
 
     def isolate_from(self, serials: frozenset[str]) -> None:
         """Until the next call, also refuse new Raft connections from `serials`."""
@@ -139,10 +140,14 @@ class EtcdMember:
         while True:
             unix_s = time.time()
             delays_s = [item - unix_s for item in self.expiries_unix_s if item >= self._started_unix_s]
-            if (delay_s := min([*delays_s, EXPIRY_POLL_INTERVAL_S])) < 0:
+            delay_s = min(delays_s, default=math.inf)
+            if delay_s < 0:
                 self._request_restart("restarting_etcd_for_expiry")
+                delay_s = math.inf
             self._expiries_changed.clear()
-            await wait_for_event(self._expiries_changed, EXPIRY_POLL_INTERVAL_S if delay_s < 0 else delay_s)
+            await wait_for_event(
+                self._expiries_changed, min(delay_s, compute_tick_delay(EXPIRY_POLL_INTERVAL_S))
+            )
 
     async def start(self, peer_urls: Mapping[str, str] | None = None) -> None:
         """Start the member, unless it was started and not stopped since."""

@@ -29,6 +29,7 @@ from joulefed.protocol.membership import Membership
 from joulefed.runtime.file_identity import is_file_copy, write_identity_file
 from joulefed.runtime.retries import RETRY_INTERVAL_S, Backoff, retry_until_available
 from joulefed.runtime.tasks import wait_for_first
+from joulefed.runtime.timeouts import wait_for_tick
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.factory import SQLITE_FILE_NAME
 from joulefed.storage.metadata import (
@@ -42,6 +43,7 @@ from joulefed.storage.metadata import (
 )
 from joulefed.storage.pilot_marker import get_pilot_marker_path, is_bootstrap_recent
 from joulefed.storage.sqlite_store import SqliteStore
+from joulefed.supervisor.checks import wait_for_check
 from joulefed.supervisor.disk_probe import find_disk_error
 from joulefed.supervisor.start_gate.client import GateClient, GateStatus, PeerStatuses
 from joulefed.supervisor.start_gate.gate import (
@@ -62,8 +64,6 @@ MAX_BACKOFF_S = 4.0
 BACKOFF_RESET_S = 20.0
 METADATA_POLL_INTERVAL_S = 1.0
 METADATA_WATCH_TIMEOUT_S = 20.0
-DISK_PROBE_INTERVAL_S = 2.0
-MAX_FAILED_PROBE_COUNT = 2  # Of etcd, in a row. An election causes no more.
 FAILURE_SIGNALS = (Signal.RESTART_NEEDED, Signal.ETCD_FAILED, Signal.WORKER_EXITED)
 logger = structlog.get_logger()
 
@@ -77,7 +77,7 @@ class GateDriver(ABC):
         self.client = GateClient(config.tls)
         self.state = GateState(generation=secrets.randbits(52))
         self.detail = ""
-        self._disk_error = self._etcd_error = ""
+        self._disk_error = ""
         self.is_store_available = False  # Whether the last read succeeded.
         self.has_current_members = False  # This process has shown that its machine has missed no growth.
         self.is_round_active = False
@@ -113,6 +113,12 @@ class GateDriver(ABC):
     async def close(self) -> None:
         """Stop the metadata store."""
 
+    def is_idle(self) -> bool:
+        """Return whether the replica serves between two rounds, with a quorum and no change of members."""
+        is_serving = self.state.phase is Phase.SERVING and self.is_store_available
+        is_changing = len(self.membership.owner_names) != len(self.membership.members)
+        return is_serving and not is_changing and not self.is_round_active
+
     def submit_event(self, event: Event, generation: int) -> bool:
         """Apply `event`, and return whether it changed the state."""
         previous, self.state = self.state, apply_event(self.state, event, generation)
@@ -138,7 +144,6 @@ class GateDriver(ABC):
             self.pending_serials,
             self.is_rebuilding,
             self._disk_error if self.state.phase is Phase.SERVING else "",
-            etcd_error=self._etcd_error if self.state.phase is Phase.SERVING else "",
             admits_new_gateways=self.state.phase is Phase.SERVING and not self._is_unconfirmed(),
         )
 
@@ -254,7 +259,6 @@ class GateDriver(ABC):
             self._follow_metadata(partition_count),
             self._probe_disk(),
             self._adopt_confirmation(),
-            *([self._probe_etcd(self.store)] if isinstance(self.store, EtcdStore) else []),
         )
 
     async def _adopt_confirmation(self) -> NoReturn:
@@ -268,24 +272,12 @@ class GateDriver(ABC):
                 ):
                     with contextlib.suppress(OSError):
                         get_pilot_marker_path(self.config).unlink()
-            await asyncio.sleep(METADATA_POLL_INTERVAL_S)
+            await wait_for_tick(METADATA_POLL_INTERVAL_S)
 
     async def _probe_disk(self) -> NoReturn:
         while True:
             self._disk_error = await asyncio.to_thread(find_disk_error, self.config.data_directory)
-            await asyncio.sleep(DISK_PROBE_INTERVAL_S)
-
-    async def _probe_etcd(self, store: EtcdStore) -> NoReturn:
-        """The workers' health does not show a stalled member, because they move on to a peer's."""
-        failure_count, self._etcd_error = 0, ""
-        while True:
-            await asyncio.sleep(DISK_PROBE_INTERVAL_S)
-            try:
-                await store.read_range()
-                failure_count, self._etcd_error = 0, ""
-            except UnavailableError as error:
-                if (failure_count := failure_count + 1) > MAX_FAILED_PROBE_COUNT:
-                    self._etcd_error = f"its etcd member fails: {error}"
+            await wait_for_check(lambda: self.is_idle() and not self._disk_error)
 
     def _record_complete_disk(self) -> None:
         if self.state.phase is Phase.SERVING:

@@ -17,6 +17,7 @@ import random
 import secrets
 import shlex
 import time
+from collections import deque
 from collections.abc import Callable, Coroutine, Mapping
 from pathlib import Path
 from typing import Any, NoReturn
@@ -30,6 +31,7 @@ from joulefed.errors import JoulefedError, UnavailableError
 from joulefed.protocol.membership import Membership, MemberState
 from joulefed.runtime.retries import RETRY_INTERVAL_S, retry_until_available
 from joulefed.runtime.tasks import wait_for_first
+from joulefed.runtime.timeouts import wait_for_tick
 from joulefed.storage.etcd_records import build_snapshot
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.metadata import MetadataStore, Snapshot, increment_epoch
@@ -42,11 +44,11 @@ from joulefed.supervisor.etcd.admin import (
     find_version_mismatch,
     read_etcd_cluster,
 )
-from joulefed.supervisor.etcd.alarms import clear_alarms
 from joulefed.supervisor.etcd.comparison import compare_members, may_copy_database, read_at_barrier
 from joulefed.supervisor.etcd.data import UnknownPositionError
 from joulefed.supervisor.etcd.leadership import watch_leader
 from joulefed.supervisor.etcd.member import EtcdMember
+from joulefed.supervisor.etcd.monitor import MemberMonitor
 from joulefed.supervisor.etcd.transfer import TransferMonitor
 from joulefed.supervisor.members.steps import is_stored_on_majority
 from joulefed.supervisor.start_gate import gate
@@ -66,7 +68,9 @@ from joulefed.supervisor.workers import WorkerGroup
 from joulefed.tls import create_client_context
 
 PEER_POLL_INTERVAL_S = 1.0
-IDLE_POLL_DIVISOR = 10  # With a quorum, the peers are polled only to pass on the member list.
+# With a quorum, the peers are polled only to pass on the member list: less often, and a few at a time.
+IDLE_POLL_DIVISOR = 10
+IDLE_POLL_PEER_COUNT = 2
 # Counted in polls, not in seconds, so that a paused or partitioned replica keeps its permission to run.
 MAX_CATCH_UP_POLL_COUNT = 20
 # A rebuild starts from nothing, so that count restarts while it receives data, and doubles at each timeout.
@@ -81,8 +85,6 @@ UNREADABLE_AFTER_S = 10.0
 MAX_UNKNOWN_COUNT = 3  # Consecutive inspections without a result after which rule 1 rebuilds the member.
 MEMBERSHIP_TIMEOUT_S = 30.0
 DEFRAGMENT_INTERVAL_S = 60.0
-ALARM_POLL_INTERVAL_S = 4.0
-COMPARISON_INTERVAL_S = 2.0
 MAX_STOP_DELAY_S = 15.0
 VOUCH_POLL_TIMEOUT_S = 1.0  # Within the timeout of the request that vouches.
 logger = structlog.get_logger()
@@ -105,7 +107,7 @@ class EtcdGateDriver(GateDriver):
         self.revoked_serials = member.read_revoked_serials()  # Until etcd has a quorum.
         self._failed_grant_count = self._unknown_count = self._join_timeout_count = 0
         self._transfer: TransferMonitor | None = None  # During a rebuild.
-        self._alarm_error = ""
+        self._monitor = MemberMonitor(config.name, self._admin.own_store)
         self._inspected_at_s = 0.0
         self._failing_since_s = math.inf
         self._inspected_disk = Disk()
@@ -178,8 +180,11 @@ class EtcdGateDriver(GateDriver):
 
     def build_status(self) -> GateStatus:
         status = replace(super().build_status(), disk=self._inspected_disk)
-        if self._alarm_error and self.state.phase in gate.RUNNING_PHASES:
-            return replace(status, detail=self._alarm_error, etcd_error=self._alarm_error)
+        alarm_error = self._monitor.alarm_error
+        if alarm_error and self.state.phase in gate.RUNNING_PHASES:
+            return replace(status, detail=alarm_error, etcd_error=alarm_error)
+        if self.state.phase is Phase.SERVING:
+            return replace(status, etcd_error=self._monitor.probe_error)
         return status
 
     async def find_vouch_objection(self) -> str | None:
@@ -425,46 +430,37 @@ class EtcdGateDriver(GateDriver):
             self._member.wait_for_exit(),
             self._watch_peers(),
             self._watch_database(),
-            self._clear_alarms(),
+            self._monitor.run_probes(self.is_idle),
+            self._monitor.run_alarm_checks(),  # Also before serving, because a catch-up needs a write.
             *(activity() for activity in activities),
         )
 
     async def _catch_up(self) -> Signal:
         await retry_until_available(lambda: increment_epoch(self.store))
-        if await retry_until_available(self._detect_corruption):
-            return Signal.RESTART_NEEDED
+        if self.config.name in await retry_until_available(self._compare_members):
+            return self._mark_corrupt()
         await retry_until_available(self._admin.add_checksums)
         return await self._confirm_members()
 
     async def _watch_database(self) -> Signal:
         """Return when the member's database is corrupt, or belongs to no current etcd cluster."""
         while True:
-            await asyncio.sleep(COMPARISON_INTERVAL_S)
+            await self._monitor.wait_for_probe()
             with contextlib.suppress(UnavailableError):
                 if not self.is_store_available and await self._is_member_superseded():
                     return Signal.RESTART_NEEDED
             with contextlib.suppress(UnavailableError):
-                if await self._detect_corruption():
-                    return Signal.RESTART_NEEDED
-
-    async def _clear_alarms(self) -> NoReturn:
-        """It also runs before the replica serves, because a catch-up needs a write."""
-        while True:
-            await asyncio.sleep(ALARM_POLL_INTERVAL_S)
-            with contextlib.suppress(UnavailableError):
-                error = await clear_alarms(self._admin.own_store)
-                if error and not self._alarm_error:
-                    logger.error("etcd_alarm", error=error)
-                self._alarm_error = error
+                stores = self._get_stores([self.config.address, *self.peers])
+                if await self._monitor.is_member_corrupt(stores):
+                    return self._mark_corrupt()
 
     async def _compare_members(self) -> set[str]:
         return await compare_members(self.config.name, self._get_stores([self.config.address, *self.peers]))
 
-    async def _detect_corruption(self) -> bool:
-        if is_corrupt := self.config.name in await self._compare_members():
-            self.is_rebuilding = True
-            self._member.data.mark_corrupt("its keys fail their checksums, or contradict the other members'")
-        return is_corrupt
+    def _mark_corrupt(self) -> Signal:
+        self.is_rebuilding = True
+        self._member.data.mark_corrupt("its keys fail their checksums, or contradict the other members'")
+        return Signal.RESTART_NEEDED
 
     async def _is_member_superseded(self) -> bool:
         """Return whether the member is the sole voter of a cluster that has grown, or predates a restore."""
@@ -501,18 +497,22 @@ class EtcdGateDriver(GateDriver):
         """Return when the member makes no progress, and the reachable peers could permit another start."""
         stop_poll_count = catch_up_poll_count = 0
         doubling_count = min(self._join_timeout_count, MAX_CATCH_UP_DOUBLING_COUNT)
+        has_quorum = False
         for poll_index in itertools.count():
-            await asyncio.sleep(PEER_POLL_INTERVAL_S)
+            if has_quorum:
+                await wait_for_tick(PEER_POLL_INTERVAL_S)
+            else:  # The counts of polls below stand for durations.
+                await asyncio.sleep(PEER_POLL_INTERVAL_S)
             is_serving = self.state.phase is Phase.SERVING
             has_quorum = is_serving and self.is_store_available
-            if has_quorum and poll_index % IDLE_POLL_DIVISOR:
-                stop_poll_count = 0
+            if has_quorum:
+                stop_poll_count = catch_up_poll_count = 0
+                if poll_index % IDLE_POLL_DIVISOR == 0:
+                    await self.poll_peers(self._choose_polled_peers(poll_index // IDLE_POLL_DIVISOR))
                 continue
             statuses = await self.poll_peers()
             phases = statuses.phases.values()
-            stop_poll_count = (
-                stop_poll_count + 1 if not has_quorum and gate.must_stop_for_comparison(phases) else 0
-            )
+            stop_poll_count = stop_poll_count + 1 if gate.must_stop_for_comparison(phases) else 0
             if stop_poll_count >= (SERVING_STOP_POLL_COUNT if is_serving else STARTING_STOP_POLL_COUNT):
                 break
             serving_peers = statuses.select_replicas(Phase.SERVING)
@@ -527,6 +527,12 @@ class EtcdGateDriver(GateDriver):
                 await self._check_etcd_peers(serving_peers)
                 return Signal.ETCD_FAILED if self._is_peer_majority(serving_peers) else Signal.RESTART_NEEDED
         return Signal.RESTART_NEEDED
+
+    def _choose_polled_peers(self, turn_index: int) -> list[ReplicaAddress]:
+        """Each replica starts with its successors by name, so that every turn reaches every replica."""
+        peers = deque(sorted(self.peers, key=lambda peer: (peer.name < self.config.name, peer.name)))
+        peers.rotate(-turn_index * IDLE_POLL_PEER_COUNT)
+        return list(peers)[:IDLE_POLL_PEER_COUNT]
 
     async def _watch_etcd_leader(self) -> NoReturn:
         await watch_leader(
