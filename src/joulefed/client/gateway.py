@@ -20,8 +20,9 @@ from joulefed.protocol import messages
 from joulefed.protocol.codec import compute_partition, encode_message, rank_replicas
 from joulefed.protocol.membership import Membership
 from joulefed.protocol.messages import Reply, Request, Retry
-from joulefed.protocol.outcomes import ErrorCode, RetryCause
+from joulefed.protocol.outcomes import ErrorCode, RetryCause, UploadAction
 from joulefed.protocol.streams import GATHERING_S, OwnerNotice
+from joulefed.protocol.uploads import build_upload_request, needs_admission, omit_content
 from joulefed.runtime.closing import AsyncClosable
 from joulefed.runtime.retries import Backoff
 
@@ -92,6 +93,8 @@ class GatewayClient(AsyncClosable, StreamObserver):
     @overload
     async def send_request(self, request: messages.Batch) -> messages.BatchReply: ...
     @overload
+    async def send_request(self, request: messages.RequestUpload) -> messages.Admission: ...
+    @overload
     async def send_request(self, request: messages.WatchRound) -> messages.RoundChanged: ...
     @overload
     async def send_request(self, request: messages.FetchModel) -> messages.ModelBlocks: ...
@@ -106,7 +109,7 @@ class GatewayClient(AsyncClosable, StreamObserver):
     async def _send_until_final(self, request: Request) -> Reply:
         started_at_s, attempt = time.monotonic(), request
         backoff = Backoff(BACKOFF_FRACTION, MAX_BACKOFF_S, BACKOFF_RESET_S)
-        while (reply := await self._send_attempt(attempt)) is None or isinstance(reply, Retry):
+        while (reply := await self._send_admitted(attempt)) is None or isinstance(reply, Retry):
             if reply is None:
                 await self._wait_for_reconnection(request, backoff)
             else:
@@ -204,6 +207,18 @@ class GatewayClient(AsyncClosable, StreamObserver):
         if not self._is_closed and not self._attempts:
             self._transport.open_stream(self._urls[self._router.primary]).send_probe()
 
+    async def _send_admitted(self, request: Request) -> Reply | None:
+        """Make one attempt. A large batch first waits until the owner has room for it."""
+        if not (isinstance(request, messages.Batch) and needs_admission(request)):
+            return await self._send_attempt(request)
+        upload_request = build_upload_request(request)
+        while isinstance(reply := await self._send_attempt(upload_request), messages.Admission):
+            if reply.action is UploadAction.SEND:
+                return await self._send_attempt(request)
+            if reply.action is UploadAction.OMIT_CONTENT:
+                return await self._send_attempt(omit_content(request))
+        return reply
+
     async def _send_attempt(self, request: Request) -> Reply | None:
         """Send `request` to the primary once. Return None if no reply arrived."""
         if isinstance(request, messages.Connect):
@@ -217,8 +232,8 @@ class GatewayClient(AsyncClosable, StreamObserver):
             if fits_stream(request, size_bytes)
             else POST_TIMEOUT_S + router.link.bound_transfer_time(size_bytes)
         )
-        is_read = isinstance(request, _READ_TYPES)
-        reply, is_latency_sample = None, not is_read and exchange.due_at_s == sent_at_s
+        may_be_held = isinstance(request, (*_READ_TYPES, messages.RequestUpload))
+        reply, is_latency_sample = None, not may_be_held and exchange.due_at_s == sent_at_s
         try:
             async with asyncio.timeout(None) as interruption:
                 self._attempts[interruption] = replica

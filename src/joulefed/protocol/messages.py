@@ -34,6 +34,7 @@ from joulefed.protocol.outcomes import (
     RefusalReason,
     RetryCause,
     RoundPhase,
+    UploadAction,
 )
 from joulefed.protocol.settings import ModelLayout, PrecisionBits
 from joulefed.protocol.tensors import Tensor
@@ -404,6 +405,20 @@ class Batch(Message, frozen=True):
     model_id: ModelId = DEFAULT_MODEL_ID
 
 
+class RequestUpload(Message, frozen=True):
+    """Ask before each attempt at a large batch (protocol/uploads.py). The reply waits for room."""
+
+    round_id: Counter
+    size_bytes: PositiveCount
+    update_count: Annotated[int, Meta(ge=1, le=MAX_ITEMS_PER_REQUEST)]
+    first_sensor_id: Name
+    digest: Annotated[bytes, Meta(max_length=32)]
+
+
+class Admission(Message, frozen=True):
+    action: UploadAction
+
+
 class Accepted(Message, frozen=True):
     """The acknowledgement: the batch is on a majority of replicas."""
 
@@ -579,8 +594,17 @@ class Retry(Message, frozen=True):
     owner: str | None = None  # The partition's owner in the replying worker's view.
 
 
-Request = Connect | Declare | CheckIns | Batch | WatchRound | FetchModel
+Request = Connect | Declare | CheckIns | Batch | RequestUpload | WatchRound | FetchModel
 BatchReply = Accepted | Refused | Expired
 Reply = (
-    Connected | Declared | Decisions | BatchReply | RoundChanged | ModelBlocks | Catalog | Rejected | Retry
+    Connected
+    | Declared
+    | Decisions
+    | BatchReply
+    | Admission
+    | RoundChanged
+    | ModelBlocks
+    | Catalog
+    | Rejected
+    | Retry
 )

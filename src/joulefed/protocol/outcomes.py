@@ -70,6 +70,14 @@ class LabelPolicy(StrEnum):
         return self in (LabelPolicy.RANDOMIZED, LabelPolicy.OPTED_OUT)
 
 
+class UploadAction(StrEnum):
+    """What a gateway does with a large batch, by the owner's reply to `RequestUpload`."""
+
+    SEND = "send"
+    OMIT_CONTENT = "omit_content"  # It is late or already saved. Sent without its arrays, it gets that reply.
+    ASK_AGAIN = "ask_again"
+
+
 class RoundPhase(StrEnum):
     OPEN = "open"
     CLOSED = "closed"

@@ -98,6 +98,7 @@ class Server:
             acceptor.resume_deferred_handshakes()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._renewals.send_renewals(worker.tracker, worker.blobs.read_blob))
+            tasks.create_task(service.uploads.run_admission(self._pacer.measure_queue_delay))
             tasks.create_task(service.gap_detector.monitor_clock())
             await self._follow_view(worker, service)
 

@@ -55,6 +55,12 @@ def find_member_indexes(registry: Registry, farm_id: str, batch: Batch) -> list[
     return [sensors.get(member.sensor_id, UNKNOWN_SENSOR) for member in batch.members]
 
 
+def find_receipt(partition: Partition, farm_id: str, sensor_id: str) -> Receipt | None:
+    """Return the receipt of the sensor's update in the partition's round."""
+    farm = partition.registry.farms.get(farm_id)
+    return None if farm is None else partition.receipts.get(farm.sensors.get(sensor_id, UNKNOWN_SENSOR))
+
+
 def refuse_batch(
     batch: Batch, sensors: Sequence[int], receipts: Mapping[int, Receipt], reason: RefusalReason
 ) -> Refused:

@@ -88,6 +88,10 @@ class PartitionOwner:
         return self.log.partition
 
     @property
+    def commit_interval_s(self) -> float:
+        return self._pacer.interval_s
+
+    @property
     def busy_since_s(self) -> float:
         """The monotonic time since which work has been pending without a swap; infinity without work."""
         return max(min(self._step_started_at_s, self._queue.oldest_queued_at_s), self.log.swapped_at_s)

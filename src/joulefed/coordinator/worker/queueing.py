@@ -14,6 +14,7 @@ from joulefed.learning.block_sums import measure_unpacked_size
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, CheckIns, Connect, Declare, Reply, Retry
 from joulefed.protocol.outcomes import RetryCause
+from joulefed.protocol.uploads import measure_content_size
 
 # Gateways can report together, and a refused report has been decoded in vain. So the limits exceed a burst.
 SHARED_ITEM_COUNT = 100_000  # Past it, a gateway adds check-ins only up to an equal share of this count.
@@ -105,9 +106,7 @@ class RequestQueue:
             queued.size_bytes = queued.unpacked_bytes = len(request.data)
         elif isinstance(request, Batch):
             queued.item_count = queued.update_count = len(request.members)
-            queued.size_bytes = sum(
-                map(len, (request.blocks, request.weights, request.sums, request.buffers))
-            )
+            queued.size_bytes = measure_content_size(request)
             queued.unpacked_bytes = measure_unpacked_size(request)
         self._requests.append(queued)
         self._adjust_totals(queued, 1)

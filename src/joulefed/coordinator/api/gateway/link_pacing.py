@@ -95,6 +95,10 @@ class LinkPacer:
         self._get_max_rate = get_max_rate
         await gather_or_cancel(self._measure_idle_link(list_peers), self._adapt_rate())
 
+    async def measure_queue_delay(self) -> float:
+        """Return the time for which a packet now waits for the link, in both directions; 0 if unknown."""
+        return await self._probe.measure_queue_delay() or 0.0
+
     async def _measure_idle_link(self, list_peers: Callable[[], Sequence[Peer]]) -> None:
         while True:
             if not (self._is_busy.is_set() and self._probe.has_peers):

@@ -13,6 +13,7 @@ import structlog
 from joulefed.coordinator.api.gateway.fetches import FetchQueue, FetchService, require_version
 from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY, Forwarder
 from joulefed.coordinator.api.gateway.replies import ReplyCallback, ServiceReply
+from joulefed.coordinator.api.gateway.uploads import UploadAdmission
 from joulefed.coordinator.api.gateway.watches import RoundWatches
 from joulefed.coordinator.log.blob_cache import BlobCache
 from joulefed.coordinator.log.formats import BlobReader, Checkpoint, RoundReceipts
@@ -41,7 +42,9 @@ from joulefed.protocol.messages import (
     Receipt,
     Refused,
     Rejected,
+    Reply,
     Request,
+    RequestUpload,
     Retry,
     WatchRound,
 )
@@ -70,6 +73,7 @@ class GatewayService:
         self.gap_detector = ClockGapDetector(worker.config, lambda: worker.membership)
         self._waiting_serials: set[str] = set()
         self._watches = RoundWatches(worker.tracker, self._find_denial)
+        self.uploads = UploadAdmission(worker)
         self.forwarder = Forwarder(worker, self._route_request)
         self._get_forwarder = cache(partial(Forwarder, worker, self._route_request))  # By other partition.
         worker.on_takeover = self.forwarder.follow_owner
@@ -176,6 +180,11 @@ class GatewayService:
             self._get_forwarder(index).forward_request(sender, request, send_reply)
         elif owner is None:
             self.forwarder.forward_request(sender, request, send_reply)
+        elif isinstance(request, RequestUpload):
+            if request.size_bytes > self.max_request_bytes:
+                send_reply(build_size_rejection(request.size_bytes, self.max_request_bytes))
+            else:
+                self.uploads.submit_request(sender, request, send_reply)
         elif isinstance(request, Batch) and (
             owner.partition.is_round_archived(request.round_id)
             or request.round_id < view.control.restored_round_id
@@ -185,9 +194,11 @@ class GatewayService:
             self._start_read(self._route_after_read(sender, request), send_reply)
         else:
             compact = compact_request(request)
-            owner.submit_request(
-                sender, compact, partial(self._reroute_if_released, sender, compact, send_reply)
-            )
+            finish_request: Callable[[Reply], None]
+            finish_request = partial(self._reroute_if_released, sender, compact, send_reply)
+            if isinstance(request, Batch):
+                finish_request = self.uploads.track_batch(sender, request, finish_request)
+            owner.submit_request(sender, compact, finish_request)
 
     def _must_wait_for_witness(self, registry: Registry, sender: Identity, request: Request) -> bool:
         """Return whether `request` is a new gateway's write to a replica that may be an old snapshot."""

@@ -1,0 +1,138 @@
+"""Which large batches may be sent to a partition now (journal/upload-admission.md). No I/O.
+
+Thousands of simultaneous uploads share a full link with the copies and the swaps that would commit them, so
+none completes. A gateway therefore asks first, and its batch waits on the farm, where it costs nothing.
+
+Two limits apply. A rate keeps the uploads below the configured link. A *window* bounds the bytes between
+their admission and their reply, and follows any other bottleneck: it shrinks while the link has a standing
+queue, and while commits are late. An upload that is slow although the link has no queue is limited by its own
+backhaul, so it leaves the window until it arrives.
+
+Times are monotonic real seconds.
+"""
+
+import heapq
+import itertools
+import math
+from collections.abc import Hashable, Iterator
+from dataclasses import dataclass
+from enum import Enum, auto
+
+INITIAL_WINDOW_BYTES = 2**22
+MAX_WINDOW_BYTES = 2**26  # Half of the owner's queue.
+MAX_WINDOW_S = 2.5  # At the highest rate.
+MIN_COUNTED_UPLOAD_COUNT = 2  # So that one batch is sent while another is committed, whatever their size.
+MIN_BACKLOG_FRACTION = (
+    0.01  # Of the waiting bytes: the window's floor, since the queue may be of other traffic.
+)
+MAX_BURST_S = 0.1  # The unused time for which the rate makes up.
+COMMIT_TARGET_S = 1.0  # From the arrival of a batch to its reply, beyond the wait for the next commit.
+# Each reply changes the window by this many times its batch's size, times the unused part of the target.
+WINDOW_GAIN = 2.0
+MAX_INCREASE = 1.0
+MAX_DECREASE = 0.5
+CONGESTION_FACTOR = 0.85  # Per measurement of the link.
+SLOW_BACKHAUL_S = 1.0
+CONGESTED_ARRIVAL_TIMEOUT_S = 20.0  # The gateway may be gone.
+MAX_ARRIVAL_S = 120.0  # Then the planner no longer expects the batch.
+
+
+class UploadPhase(Enum):
+    WAITING = auto()
+    ADMITTED = auto()
+    RECEIVED = auto()
+
+
+@dataclass(slots=True, eq=False)
+class Upload:
+    key: Hashable  # Equal for all attempts at one batch.
+    gateway: int
+    size_bytes: int
+    update_count: int
+    phase: UploadPhase = UploadPhase.WAITING
+    changed_at_s: float = math.inf  # When it was admitted or received.
+
+
+class UploadWindow:
+    def __init__(self) -> None:
+        self.window_bytes = float(INITIAL_WINDOW_BYTES)
+        self.uploads: dict[Hashable, Upload] = {}
+        self._waiting: list[tuple[float, int, Upload]] = []  # A heap. It may have removed uploads.
+        self._numbers = itertools.count()
+        self._counted: set[Upload] = set()
+        self._counted_bytes = 0
+        self._next_admission_s = -math.inf
+        self._is_link_congested = False
+
+    def add_waiting(self, upload: Upload) -> None:
+        """Replace any earlier attempt. The most updates per byte go first, to reach the quorum soonest."""
+        self.remove_upload(upload.key)
+        self.uploads[upload.key] = upload
+        heapq.heappush(self._waiting, (upload.size_bytes / upload.update_count, next(self._numbers), upload))
+
+    def record_arrival(self, upload: Upload, now_s: float) -> None:
+        """Replace the entry of a batch that has arrived, which need not have been admitted."""
+        self.remove_upload(upload.key)
+        self.uploads[upload.key] = upload
+        self._count_upload(upload, UploadPhase.RECEIVED, now_s)
+
+    def record_reply(self, upload: Upload, commit_interval_s: float, now_s: float) -> None:
+        """A window that is not used does not grow, since the next burst would fill it at once."""
+        if self.uploads.get(upload.key) is not upload:
+            return
+        may_grow = 2 * self._counted_bytes >= self.window_bytes and not self._is_link_congested
+        target_s = commit_interval_s + COMMIT_TARGET_S
+        change = WINDOW_GAIN * (1 - (now_s - upload.changed_at_s) / target_s)
+        change = min(max(change, -MAX_DECREASE), MAX_INCREASE if may_grow else 0.0)
+        window_bytes = self.window_bytes + change * upload.size_bytes
+        self.window_bytes = min(max(window_bytes, upload.size_bytes), MAX_WINDOW_BYTES)
+        self.remove_upload(upload.key)
+
+    def record_link_state(self, is_congested: bool, now_s: float) -> None:
+        """Record whether the link has had a queue ever since the last call."""
+        self._is_link_congested = is_congested
+        timeout_s = CONGESTED_ARRIVAL_TIMEOUT_S if is_congested else SLOW_BACKHAUL_S
+        waiting_bytes = 0
+        for upload in list(self.uploads.values()):
+            if upload.phase is UploadPhase.WAITING:
+                waiting_bytes += upload.size_bytes
+            elif upload.phase is UploadPhase.ADMITTED and now_s > upload.changed_at_s + MAX_ARRIVAL_S:
+                self.remove_upload(upload.key)
+            elif upload.phase is UploadPhase.ADMITTED and now_s > upload.changed_at_s + timeout_s:
+                self._discount_upload(upload)
+        if is_congested and 2 * self._counted_bytes >= self.window_bytes:
+            self.window_bytes *= CONGESTION_FACTOR
+        floor_bytes = min(MIN_BACKLOG_FRACTION * waiting_bytes, INITIAL_WINDOW_BYTES)
+        self.window_bytes = max(self.window_bytes, floor_bytes)
+
+    def remove_upload(self, key: Hashable) -> None:
+        upload = self.uploads.pop(key, None)
+        if upload is not None:
+            self._discount_upload(upload)
+
+    def get_admission_time(self) -> float:
+        """Return when `admit_uploads` can next yield, or infinity if only another event changes that."""
+        while self._waiting and self.uploads.get(self._waiting[0][2].key) is not self._waiting[0][2]:
+            heapq.heappop(self._waiting)
+        is_full = len(self._counted) >= MIN_COUNTED_UPLOAD_COUNT and self._counted_bytes >= self.window_bytes
+        return math.inf if is_full or not self._waiting else self._next_admission_s
+
+    def admit_uploads(self, bytes_per_s: float, now_s: float) -> Iterator[Upload]:
+        self.window_bytes = min(self.window_bytes, MAX_WINDOW_S * bytes_per_s)
+        while self.get_admission_time() <= now_s:
+            upload = heapq.heappop(self._waiting)[2]
+            self._count_upload(upload, UploadPhase.ADMITTED, now_s)
+            start_s = max(self._next_admission_s, now_s - MAX_BURST_S)
+            self._next_admission_s = start_s + upload.size_bytes / bytes_per_s
+            yield upload
+
+    def _count_upload(self, upload: Upload, phase: UploadPhase, now_s: float) -> None:
+        upload.phase = phase
+        upload.changed_at_s = now_s
+        self._counted.add(upload)
+        self._counted_bytes += upload.size_bytes
+
+    def _discount_upload(self, upload: Upload) -> None:
+        if upload in self._counted:
+            self._counted.remove(upload)
+            self._counted_bytes -= upload.size_bytes

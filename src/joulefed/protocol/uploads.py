@@ -1,0 +1,31 @@
+"""What both ends derive from a batch for its admission."""
+
+from msgspec.structs import replace
+
+from joulefed.protocol.codec import compute_batch_digest
+from joulefed.protocol.messages import Batch, RequestUpload
+
+MIN_ADMITTED_BYTES = 2**15  # A smaller batch is sent at once: asking would cost as long as sending it.
+
+
+def measure_content_size(batch: Batch) -> int:
+    return len(batch.blocks) + len(batch.weights) + len(batch.sums) + len(batch.buffers)
+
+
+def needs_admission(batch: Batch) -> bool:
+    return measure_content_size(batch) >= MIN_ADMITTED_BYTES
+
+
+def build_upload_request(batch: Batch) -> RequestUpload:
+    return RequestUpload(
+        round_id=batch.round_id,
+        size_bytes=measure_content_size(batch),
+        update_count=len(batch.members),
+        first_sensor_id=batch.members[0].sensor_id,
+        digest=compute_batch_digest(batch),
+    )
+
+
+def omit_content(batch: Batch) -> Batch:
+    """Return a batch that gets the same reply as `batch`, if that is a late one or a duplicate."""
+    return replace(batch, blocks=b"", weights=b"", sums=b"", buffers=b"")
