@@ -7,7 +7,7 @@ from joulefed.errors import InputError
 from joulefed.protocol.outcomes import PolicyName
 from tests.support.in_process_cli import run_for_json, run_in_process
 
-TRACE_HEADER = "round_id,sensor_id,gateway_id,mode,reported_j,budget_j,estimated_j,actual_j,outcome"
+TRACE_HEADER = "round_id,sensor_id,gateway_id,mode,reported_j,budget_j,estimated_j,actual_j,outcome,model"
 
 
 def test_trace_agrees_with_the_measures_and_training_lowers_the_loss(tmp_path):

@@ -21,7 +21,9 @@ def repair_sensors(
     planner = create_planner(sensor_count, len(goodput_bps), capacity=capacity, train_s=20.0, slice_bytes=0)
     open_round(planner, 1, "incremental")
     _, options = build_options(planner, build_reports(np.arange(sensor_count), goodput_bps, len(goodput_bps)))
-    queues = Queues(planner.ledger.gateways, np.full(len(goodput_bps), 0.5))
+    queues = Queues(
+        planner.ledger.gateways, planner.ledger.gateways.job_cpu_s, np.full(len(goodput_bps), 0.5)
+    )
     admission = Admission(queues, np.array([allowance]), 0.0)
     admission.fill_quota(
         Choice(options, -options.sensors, np.full(sensor_count, prefers_local)), limit_at_s, quota

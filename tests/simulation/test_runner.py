@@ -55,7 +55,7 @@ class FixedPlanner(VirtualPartition):
         decisions["estimated_j"], decisions["budget_j"] = self.estimated_j, 1000
         return Plan(decisions[decisions["mode"] != Mode.SIT_OUT], decisions)
 
-    def record_updates(self, sensors, now_s):
+    def record_updates(self, sensors, now_s, model_indexes):
         pass
 
 

@@ -41,6 +41,10 @@ class PartitionedPlanner(VirtualPartition):
         ]
         for partition in (self.ledger, *self.partitions):
             partition.open_round(spec)
+        for partition in self.partitions:
+            count = partition.ledger.gateways.row_count
+            partition.ledger.model_bits = self.ledger.model_bits[:count]
+            partition.ledger.model_job_cpu_s = self.ledger.model_job_cpu_s[:count]
 
     def end_round(self, is_published, now_s):
         self.ledger.end_round(is_published)
@@ -80,10 +84,15 @@ class PartitionedPlanner(VirtualPartition):
         self.ledger.record_plan(plan, now_s)
         return plan
 
-    def record_updates(self, sensors, now_s):
-        super().record_updates(sensors, now_s)
+    def record_updates(self, sensors, now_s, model_indexes):
+        super().record_updates(sensors, now_s, model_indexes)
         for index, partition in enumerate(self.partitions):
-            partition.record_updates(self._select_sensors(index, sensors), now_s)
+            is_own = self._owners[sensors] == index
+            partition.record_updates(self._select_sensors(index, sensors), now_s, model_indexes[is_own])
+
+    def list_forecasts(self, now_s):
+        self._forecasts = [partition.get_partition_forecast(now_s) for partition in self.partitions]
+        return self._forecasts
 
     def _select_records(self, index, records):
         selected = records[self._owners[records["sensor"]] == index]

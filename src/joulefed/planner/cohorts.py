@@ -42,13 +42,18 @@ def choose_cohort(
     forecasts: Sequence[PartitionForecast],
     previous: Cohort | None,
     previous_delay_s: float,
+    quorum: int | None = None,
 ) -> Cohort | None:
-    """Return the next round's cohort, or None if every gateway takes part."""
+    """Return the next round's cohort, or None if every gateway takes part.
+
+    `quorum` is the sum for all due models, and by default that of `settings`.
+    """
     gateway_count = sum(forecast.rotating_gateway_count for forecast in forecasts)
     supply_count = sum(forecast.supply_count for forecast in forecasts)
     if settings.policy is not PolicyName.INCREMENTAL or not (gateway_count and supply_count):
         return None
-    fraction = max(SUPPLY_FACTOR * settings.quorum / supply_count, settings.min_cohort_size / gateway_count)
+    job_count = SUPPLY_FACTOR * (quorum or settings.quorum)
+    fraction = max(job_count / supply_count, settings.min_cohort_size / gateway_count)
     if fraction > MAX_FRACTION:
         return None
     last_join_s = LAST_JOIN_FRACTION * settings.deadline_s

@@ -10,9 +10,9 @@ from joulefed.planner.estimates.queues import Queues
 from joulefed.planner.estimates.round_state import RoundState
 from joulefed.planner.ledger.ledger import Balances
 from joulefed.planner.ledger.tables import JobPhase
+from joulefed.planner.models import MARGIN_SIGMA_COUNT
 from joulefed.planner.selection.options import Options
 from joulefed.planner.selection.schedule import Schedule
-from joulefed.planner.selection.target import MARGIN_SIGMA_COUNT
 from joulefed.planner.types import Indexes
 
 # While the forecast falls, a lowered quorum is less than it by this many times the fall, which spreads the
@@ -87,7 +87,7 @@ def _count_jobs(state: RoundState, balances: Balances) -> tuple[float, float]:
     """Return the jobs that the sensors could get in an empty round, and the fraction that absences leave."""
     state.ledger.merge_mqtt_reports(balances)
     options = Options(state, balances, state.opened_at_s)
-    queues = Queues(state.ledger.gateways, state.history.gateways.latency_s)
+    queues = Queues(state.ledger.gateways, state.job_cpu_s, state.history.gateways.latency_s)
     job_counts = Schedule(state, queues, options, options.is_feasible, state.opened_at_s).job_counts
     sensor_counts = np.bincount(options.farms, options.is_feasible, len(job_counts))
     attendance = state.statistics.attendance_rate / DEFAULT_ATTENDANCE

@@ -15,10 +15,21 @@ def compute_farm_fraction(farm_count: int) -> float:
     return max(MAX_FARM_FRACTION, MAX_EQUAL_SHARE_COUNT / max(farm_count, 1))
 
 
-def choose_quorum(settings: RoundSettings, forecasts: Sequence[PartitionForecast]) -> int:
+def choose_quorums(models: Sequence[RoundSettings], forecasts: Sequence[PartitionForecast]) -> list[int]:
+    """Return the quorum of each due model. A model can count on what those with higher priorities leave."""
+    quorums = [0] * len(models)
+    for position in sorted(range(len(models)), key=lambda position: -models[position].priority):
+        quorums[position] = choose_quorum(models[position], forecasts, sum(quorums))
+    return quorums
+
+
+def choose_quorum(
+    settings: RoundSettings, forecasts: Sequence[PartitionForecast], claimed_count: int = 0
+) -> int:
     """Return `settings.quorum`, lowered towards `min_quorum` only if the forecast cannot reach it.
 
-    `forecasts` holds each partition's forecast from between the rounds.
+    `forecasts` holds each partition's forecast from between the rounds. Other models need `claimed_count`
+    of those updates.
     """
     if not any(forecast.has_forecast for forecast in forecasts):
         return settings.quorum
@@ -26,6 +37,7 @@ def choose_quorum(settings: RoundSettings, forecasts: Sequence[PartitionForecast
     known_count = sum(forecast.arrived_count for forecast in forecasts)
     if known_count < min(settings.lowest_quorum, sum(forecast.sensor_count for forecast in forecasts)):
         return settings.quorum
-    if round(sum(forecast.reachable_count for forecast in forecasts)) >= settings.quorum:
+    if round(sum(forecast.reachable_count for forecast in forecasts)) >= claimed_count + settings.quorum:
         return settings.quorum
-    return max(settings.lowest_quorum, int(sum(forecast.sustainable_count for forecast in forecasts)))
+    sustainable_count = int(sum(forecast.sustainable_count for forecast in forecasts))
+    return max(settings.lowest_quorum, sustainable_count - claimed_count)

@@ -97,6 +97,8 @@ class Selector:
         if len(sensors) or not state.policy.has_forecast:
             _answer_check_ins(snapshot, admission, decisions)
         plan = Plan(jobs := _label_jobs(state, admission.jobs, now_s), decisions)
+        if snapshot.demand and len(jobs):
+            snapshot.demand.label_jobs(jobs)
         snapshot.added_job_count += len(jobs)
         if len(jobs) and snapshot.terms:
             hold_until_s = snapshot.terms.compute_holds(can_shorten=False)[jobs["gateway"]]
@@ -167,10 +169,12 @@ class Selector:
             statistics.able_fraction = tally.able_fraction
         if state.spec.cohort:
             state.is_farm_overdue = choose_overdue_farms(state)
+        if tally.demand:
+            tally.demand.learn_round()
         tally.progress.learn_round(is_published, now_s)
         state.predictor.learn_links()
         statistics.reachable_count, statistics.sustainable_count = None, 0.0
-        if settings.lowest_quorum < settings.quorum:
+        if settings.lowest_quorum < settings.quorum or any(model.has_min_quorum for model in state.models):
             forecast_next_round(state)
 
     def export_estimates(self) -> bytes:
@@ -233,6 +237,8 @@ def _answer_check_ins(snapshot: Snapshot, admission: Admission, decisions: Recor
     balances.goodput_bps[rows[has_left], ledger.gateways.slot[holders[has_left]]] = 0.0
     options = Options(state, balances._replace(is_bound=is_bound), now_s)
     reasons, poll_at_s = options.find_reasons(), np.full(len(jobless), np.inf)
+    if snapshot.demand:
+        options = snapshot.demand.restrict_modes(options)
     # A sensor whose poll time the gateway has chosen gets its decision only then.
     asked_at_s = ledger.reports.poll_at_s[options.sensors].clip(state.opened_at_s)
     is_eligible = options.is_feasible & (asked_at_s < state.limit_at_s)
@@ -292,11 +298,15 @@ def _add_offers(snapshot: Snapshot, admission: Admission, plan: Plan, holders: I
     records["finish_by_s"] *= has_quota
     state.contacts.table.write_records(holders, records)
     cancelled = np.append(cancelled, recalled)
-    return plan._replace(offers=_label_jobs(state, offers, now_s), cancelled=cancelled, terms=records)
+    offers = _label_jobs(state, offers, now_s)
+    if snapshot.demand and len(offers):
+        snapshot.demand.label_offers(offers)
+    return plan._replace(offers=offers, cancelled=cancelled, terms=records)
 
 
 def _label_jobs(state: RoundState, jobs: Records, now_s: float) -> Records:
-    """Set the reason of each of the jobs or offers."""
+    """Set the reason of each of the jobs or offers, and their model if the round has only one."""
+    jobs["model"] = state.models[0].index
     sensors, reasons = jobs["sensor"].copy(), jobs["reason"]
     reasons[state.ledger.reports.woke_at_s[sensors] < now_s - state.step_s] = DecisionReason.TOP_UP.value
     reasons[state.sensors.priority_scale[sensors] < 1] = DecisionReason.FAIRNESS.value

@@ -4,6 +4,7 @@ Farms, gateways and sensors are dense indexes that the caller allocates within o
 `slot` is its position among the gateways of its farm. Times are seconds on the caller's clock.
 """
 
+import math
 from typing import NamedTuple
 
 import msgspec
@@ -11,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from joulefed.protocol.messages import Cohort, SensorProfile
+from joulefed.protocol.models import DEFAULT_MODEL_ID, get_model_bit, get_model_index
 from joulefed.protocol.settings import RoundSettings
 
 Records = NDArray[np.void]
@@ -59,6 +61,7 @@ REPORT_DTYPE = np.dtype(
         ("max_elapsed_s", "<f8"),  # Since the previous report, if the clock has stepped since; otherwise 0.
         ("waited_s", "<f8"),  # Since the sensor's request.
         ("poll_after_s", "<f8"),  # Until its next one: 0 if it waits for this answer, MAX_QUANTITY for never.
+        ("excluded_model_bits", "<i8"),  # The models to which `has_labels` does not apply.
         ("max_delay_s", "<f8"),  # The longest that the report can have been in transit, which `age_s` omits.
     ]
 )
@@ -74,6 +77,7 @@ DECISION_DTYPE = np.dtype(
         ("finish_at_s", "<f8"),  # Predicted arrival of the job's update.
         ("upload_limit_bytes", "<i8"),  # The readings that an offload's `estimated_j` covers; otherwise 0.
         ("hold_until_s", "<f8"),  # Until then the gateway may keep the update, to sum it with others; or 0.
+        ("model", "<i8"),  # The index of a job's model.
     ]
 )
 OFFER_DTYPE = np.dtype(
@@ -88,6 +92,7 @@ OFFER_DTYPE = np.dtype(
         ("budget_j", "<f8"),
         ("priority_scale", "<f4"),
         ("headroom_j", "<f4"),
+        ("model", "<i8"),
     ]
 )
 HAND_OVER_DTYPE = np.dtype(
@@ -99,6 +104,7 @@ HAND_OVER_DTYPE = np.dtype(
         ("estimated_j", "<f8"),
         ("is_of_earlier_round", "?"),
         ("upload_limit_bytes", "<i8"),  # 0 if the gateway does not state it.
+        ("model", "<i8"),
     ]
 )
 TERMS_DTYPE = np.dtype(  # See `OfferTerms`.
@@ -143,12 +149,52 @@ class Plan(NamedTuple):
     called: Indexes = np.empty(0, np.int64)  # Senders that take part in the next round, whatever its cohort.
 
 
+class ModelQuota(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """A model that a round trains."""
+
+    model_id: int
+    quorum: int
+    priority: int = 0  # The highest gets scarce energy and slots.
+    parameter_count: int = 0  # Of each of its batches. 0 stands for the slices that the gateways declare.
+    has_min_quorum: bool = False  # Its next quorum may be lowered, which takes a forecast.
+
+    @property
+    def index(self) -> int:
+        return get_model_index(self.model_id)
+
+    @property
+    def bit(self) -> int:
+        return get_model_bit(self.model_id)
+
+    @property
+    def is_local(self) -> bool:
+        """Whether sensors can train it themselves."""
+        return self.model_id == DEFAULT_MODEL_ID
+
+
 class RoundSpec(msgspec.Struct, frozen=True):
     round_id: int  # At least 1, and increasing; not always consecutive.
     opened_at_s: float
-    quorum: int  # Over all partitions.
+    quorum: int  # Over all partitions and models.
     settings: RoundSettings
     cohort: Cohort | None = None
+    models: tuple[ModelQuota, ...] = ()  # Empty if the round trains only model 0.
+
+    def list_models(self) -> tuple[ModelQuota, ...]:
+        return self.models or (ModelQuota(DEFAULT_MODEL_ID, self.quorum),)
+
+
+class ModelForecast(msgspec.Struct, frozen=True, array_like=True):
+    """One partition's counts for one model. The defaults stand for a partition that has yet to count."""
+
+    accepted_count: int = 0
+    pending_count: int = 0  # Running jobs.
+    expected_count: float = 0.0  # The updates that the jobs so far will have yielded,
+    committed_count: float = 0.0  # and those of them that arrive by the target.
+    possible_count: float = math.inf  # Further jobs, if the other models get none.
+    joint_count: float = math.inf  # Further jobs of this model and those before it together,
+    joint_offload_count: float = math.inf  # and the same without model 0.
+    success_rate: float = 0.9
 
 
 class PartitionForecast(msgspec.Struct, frozen=True, array_like=True):
@@ -178,3 +224,4 @@ class PartitionForecast(msgspec.Struct, frozen=True, array_like=True):
     rotating_gateway_count: int = 0
     supply_count: float = 0.0
     wake_window_s: float = 0.0  # From the opening to the usual end of the check-ins.
+    models: tuple[ModelForecast, ...] = ()  # In a round with several, as `order_models` orders them.

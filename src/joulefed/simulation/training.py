@@ -24,7 +24,7 @@ def build_dataset(world: World) -> Dataset:
 
 
 class ModelHistory:
-    """The newest version of a simulated run, and the held-out loss of every version."""
+    """The newest version of model 0 in a simulated run, and the held-out loss of every version."""
 
     def __init__(self, world: World) -> None:
         scenario = world.scenario
@@ -35,10 +35,11 @@ class ModelHistory:
         self.losses = [self._dataset.compute_held_out_loss(self._trainer, self._weights)]
 
     def add_round(self, result: RoundResult) -> None:
-        if result.publish_delay_s is None:
+        jobs = result.jobs
+        sensors = jobs["sensor"][(jobs["outcome"] == Outcome.APPLIED) & (jobs["model"] == 0)].tolist()
+        if not sensors:
             return
         settings = self._settings
-        sensors = result.jobs["sensor"][result.jobs["outcome"] == Outcome.APPLIED].tolist()
         time_s = result.round_index * settings.period_s
         self._weights = self._dataset.train_version(
             self._trainer, self._weights, sensors, time_s, settings.clip_norm, settings.max_weight

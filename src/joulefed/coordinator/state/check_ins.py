@@ -35,6 +35,7 @@ from joulefed.planner.ledger.ledger import Ledger, find_mqtt_reports
 from joulefed.planner.types import OFFER_DTYPE, Indexes, Mask, Plan, Records, Reports
 from joulefed.protocol.decision_reasons import UNREGISTERED_DECISION
 from joulefed.protocol.messages import NO_POLL_S, Decision, Decisions, Offer, OfferTerms
+from joulefed.protocol.models import MAX_MODEL_COUNT, get_model_index
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 
 LOGGED_PERIOD_COUNT = 4  # For so many periods after a round's deadline, a pause logs every check-in.
@@ -66,6 +67,7 @@ def plan_check_ins(
     if not requests:
         return PlannedCheckIns()
     ledger = partition.ledger
+    partition.planner.update_gateway_models(partition.registry, view.control)
     reports, received, report_rows = build_reports(ledger, view, requests, now_s)
     sensors = reports.rows["sensor"]
     if ledger.spec and ledger.round_number > 1 and _is_pause_long(ledger, ledger.spec.opened_at_s, -2):
@@ -76,7 +78,10 @@ def plan_check_ins(
     exclusions = _find_exclusions(view.control, requests, reports.rows, is_stale)
     # For the selector, an excluded sensor has nothing to train on, so no forecast counts on it either.
     is_disputed = ~ledger.sensors.has_profile[sensors]
-    reports.rows["has_labels"][(exclusions >= 0) | is_disputed] = False
+    is_excluded = exclusions >= 0
+    if view.control.added_models:  # Another layout excludes only model 0, as the check-in itself says.
+        is_excluded &= (exclusions != DecisionReason.LAYOUT_MISMATCH.value) | is_stale
+    reports.rows["has_labels"][is_excluded | is_disputed] = False
     lost_sensors = find_lost_sensors(ledger, requests if view.round.phase is RoundPhase.OPEN else ())
     asleep = sensors[ledger.reports.woke_at_s[sensors] == np.inf]
     is_outdated = ledger.record_reports(reports, now_s) | is_disputed
@@ -99,7 +104,7 @@ def plan_check_ins(
         # While a failover delays the opening, sensors poll instead of sleeping through the round.
         default_wait_s = OVERDUE_POLL_S if is_opening_overdue(view, now_s) else None
         decisions = _prepare_decisions(
-            partition, plan.decisions, received, report_rows, now_s, default_wait_s
+            partition, view, plan.decisions, received, report_rows, now_s, default_wait_s
         )
         replies = _build_replies(partition, view, requests, reports, plan, decisions, now_s)
     # Retention deletes whole rounds, so repeated check-ins would grow a paused cluster's log without bound.
@@ -151,6 +156,7 @@ def _build_plan(partition: Partition, view: View, reports: Reports, now_s: float
 
 def _prepare_decisions(
     partition: Partition,
+    view: View,
     planned: Records,
     received: Records,
     report_rows: Indexes,
@@ -175,9 +181,9 @@ def _prepare_decisions(
         OFFER_DTYPE,
         len(jobs),
         limit_j=jobs["estimated_j"] * (1 + RELATIVE_TOLERANCE),
-        **{name: jobs[name] for name in ("sensor", "mode", "reason", "gateway")},
+        **{name: jobs[name] for name in ("sensor", "mode", "reason", "gateway", "model")},
     )
-    list_terms = _prepare_offers(partition, terms)
+    list_terms = _prepare_offers(partition, view, terms)
 
     def list_decisions(check_ins: slice) -> _Answers:
         known_rows, part = (
@@ -220,13 +226,16 @@ def _build_replies(
             replaced = np.concatenate((offers["sensor"], plan.assignments["sensor"]))
             offers = np.concatenate((offers, repeated.compress(~np.isin(repeated["sensor"], replaced))))
     offers = offers.take(offers["holder"].argsort(kind="stable"))
-    list_offers, offer_slices = _prepare_offers(partition, offers), _find_slices(offers["holder"])
+    list_offers, offer_slices = _prepare_offers(partition, view, offers), _find_slices(offers["holder"])
     cancelled = plan.cancelled.take(ledger.jobs.holder[plan.cancelled].argsort(kind="stable"))
     cancelled_slices = _find_slices(ledger.jobs.holder[cancelled])
     terms, holds_s = _build_terms(plan.terms, now_s), _find_holds(plan.assignments, now_s)
     holds_s |= _find_holds(plan.terms, now_s) | _find_holds(plan.holds, now_s)
     gaps_s = dict(zip(plan.holds["gateway"].tolist(), plan.holds["gap_s"].tolist(), strict=True))
     called = set(plan.called.tolist())
+    job_models = {
+        id(item): _find_job_models(partition, view, item) for item in requests if item.queried_sensor_ids
+    }
     report_numbers, sensor_ids = ledger.gateways.report_number.copy(), partition.registry.sensor_ids
 
     def build_reply(request: ResolvedCheckIns, bounds: tuple[int, int]) -> Decisions:
@@ -246,13 +255,32 @@ def _build_replies(
             job_terms,
             gaps_s.get(gateway, 0.0),
             gateway in called,
+            job_models.get(id(request)),
         )
 
     ends = accumulate((request.check_in_count for request in requests), initial=0)
     return map(build_reply, requests, pairwise(ends))
 
 
-def _prepare_offers(partition: Partition, rows: Records) -> Callable[[slice], Iterator[Offer]]:
+def _list_model_ids(view: View) -> Indexes:
+    """Return the ids of the newest round's models, by model index."""
+    model_ids = np.zeros(MAX_MODEL_COUNT, np.int64)
+    for model_id in view.round.due_models:
+        model_ids[get_model_index(model_id)] = model_id
+    return model_ids
+
+
+def _find_job_models(partition: Partition, view: View, request: ResolvedCheckIns) -> dict[str, int]:
+    """Return the model id of each queried sensor that has had a job or an offer in the round."""
+    jobs, sensors, model_ids = partition.ledger.jobs, request.farm.sensors, _list_model_ids(view)
+    return {
+        sensor_id: model_ids.item(jobs.model[sensors[sensor_id]])
+        for sensor_id in request.queried_sensor_ids
+        if sensor_id in sensors and jobs.update_slots[sensors[sensor_id]]
+    }
+
+
+def _prepare_offers(partition: Partition, view: View, rows: Records) -> Callable[[slice], Iterator[Offer]]:
     """Return a function from a slice of `rows` to its offers."""
     ledger, registry, sensors = partition.ledger, partition.registry, rows["sensor"].copy()
     charges, boot_counts = ledger.get_earlier_charges(sensors), ledger.reports.boot_count[sensors]
@@ -260,6 +288,7 @@ def _prepare_offers(partition: Partition, rows: Records) -> Callable[[slice], It
     min_energy_j = ledger.batteries.compute_last_resort_levels(sensors, ledger.sensors.idle_power_w)
     min_energy_j[rows["reason"] == DecisionReason.LAST_RESORT.value] = 0.0
     max_budget_j = rows["budget_j"] * ledger.batteries.is_cell[sensors]
+    model_ids = _list_model_ids(view)[rows["model"]]
     gateway_ids = registry.gateway_ids.copy()  # The same segment may replace a gateway.
 
     def list_offers(part: slice) -> Iterator[Offer]:
@@ -275,7 +304,7 @@ def _prepare_offers(partition: Partition, rows: Records) -> Callable[[slice], It
             rows["headroom_j"][part].tolist(),
             profile_tags[part].tolist(),
             boot_counts[part].tolist(),
-            *(column[part].tolist() for column in (*charges, min_energy_j, max_budget_j)),
+            *(column[part].tolist() for column in (*charges, min_energy_j, max_budget_j, model_ids)),
         )
 
     return list_offers

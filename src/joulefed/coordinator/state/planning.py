@@ -9,11 +9,15 @@ from contextlib import contextmanager
 
 import numpy as np
 
+from joulefed.coordinator.log.records import Control
+from joulefed.coordinator.state.catalog import compute_model_bits
+from joulefed.coordinator.state.registry import Registry
 from joulefed.planner.ledger.guard import check_plan
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.ledger.repeats import repeat_jobs
 from joulefed.planner.selector import Selector
 from joulefed.planner.types import DECISION_DTYPE, PartitionForecast, Plan, Reports
+from joulefed.protocol.models import MAX_MODEL_COUNT, get_model_index
 from joulefed.protocol.outcomes import DecisionReason
 
 
@@ -24,7 +28,26 @@ class GuardedPlanner:
         self._selector: Selector | None = None
         self._planned_forecast: PartitionForecast | None = None
         self._learned_round_id = 0
+        self._catalog_revision = 0  # Of the ledger's `model_bits`.
         self._error: Exception | None = None
+
+    def update_gateway_models(self, registry: Registry, control: Control) -> None:
+        """Tell the ledger which models each gateway may serve. It depends on `control`, so no log has it."""
+        if not control.added_models:
+            return
+        ledger = self._ledger
+        model_bits = ledger.get_model_bits()
+        if missing_count := len(model_bits) - len(ledger.model_job_cpu_s):
+            ledger.model_job_cpu_s = np.vstack(
+                (ledger.model_job_cpu_s, np.zeros((missing_count, MAX_MODEL_COUNT)))
+            )
+        for gateway in registry.pop_changed_gateways(control.catalog_revision != self._catalog_revision):
+            model_bits[gateway.index] = compute_model_bits(control, gateway.entry)
+            ledger.model_job_cpu_s[gateway.index] = 0.0
+            for model in gateway.entry.models:
+                if model.model_id in control.active_models:
+                    ledger.model_job_cpu_s[gateway.index, get_model_index(model.model_id)] = model.job_cpu_s
+        self._catalog_revision = control.catalog_revision
 
     def build_plan(
         self, reports: Reports, now_s: float, peers: Sequence[PartitionForecast], is_open: bool

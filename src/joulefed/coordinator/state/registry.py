@@ -93,6 +93,14 @@ class Registry(msgspec.Struct, dict=True):
                 names[sensor] = name
         return names
 
+    def pop_changed_gateways(self, lists_all: bool) -> list[RegisteredGateway]:
+        """Return the gateways that were registered since the last call, or all of them."""
+        changed = vars(self).get("_changed_gateways")
+        vars(self)["_changed_gateways"] = {}
+        if changed is None or lists_all:
+            return [gateway for farm in self.farms.values() for gateway in farm.gateways.values()]
+        return list(changed.values())
+
     def list_excluded_gateways(self, control: Control) -> list[int]:
         """Return the gateways that are revoked, or whose farm is in quarantine."""
         farms = self.farms.items() if control.revoked_serials or control.quarantined_farm_ids else ()
@@ -146,6 +154,7 @@ class Registry(msgspec.Struct, dict=True):
                 self.last_check_in_at_s.append(None)
             gateway = farm.gateways[entry.gateway_id]
             gateway.entry = entry
+            vars(self).get("_changed_gateways", {})[gateway.index] = gateway
             profile = entry.profile or UNDECLARED_PROFILE
             backhaul_bps = entry.health.backhaul_bps if entry.health else None
             # A gateway of release 0.4.0 declares no sensors, and takes part in every round.

@@ -47,6 +47,7 @@ from joulefed.protocol.messages import (
     Rejected,
     Release,
 )
+from joulefed.protocol.models import DEFAULT_MODEL_ID, get_model_bit, get_model_index
 from joulefed.protocol.outcomes import ErrorCode, Mode
 
 OrderT = TypeVar("OrderT", int, Indexes)
@@ -81,6 +82,7 @@ _CHECK_IN = _RowFormat(
     gauge_step_j="d",
     service_end_unix_s="d",
     service_life_s="d",
+    excluded_model_bits="i",
 )
 _HAND_OVER = _RowFormat(
     sensor="q",
@@ -91,6 +93,7 @@ _HAND_OVER = _RowFormat(
     start_to_deadline_s="d",
     estimated_j="d",
     upload_limit_bytes="q",
+    model="q",
 )
 _JOB_CLAIM = _RowFormat(sensor="q", round_id="q", gateway="q", report_number="q")  # A release or a lost job.
 _NO_BATTERY = Battery()
@@ -114,6 +117,7 @@ class ResolvedCheckIns(msgspec.Struct, frozen=True, gc=False):
     undelivered_jobs: bytes
     lost_jobs: bytes
     other_model_sensors: list[int]  # Those with `CheckIn.has_other_model`.
+    queried_sensor_ids: tuple[str, ...]
 
 
 def get_report_order(boot_count: OrderT, sequence: OrderT) -> OrderT:
@@ -152,6 +156,7 @@ def resolve_check_ins(registry: Registry, sender: Identity, request: CheckIns) -
             item.start_to_deadline_s,
             item.estimated_j,
             item.upload_limit_bytes,
+            get_model_index(item.model_id),
         )
         for item in request.hand_overs
         if item.sensor_id in sensors and (carrier := farm.gateways.get(item.gateway_id))
@@ -171,6 +176,7 @@ def resolve_check_ins(registry: Registry, sender: Identity, request: CheckIns) -
         pack_claims(request.undelivered_jobs),
         pack_claims(request.lost_jobs),
         [sensors.get(item.sensor_id, UNKNOWN_SENSOR) for item in check_ins if item.has_other_model],
+        request.queried_sensor_ids,
     )
 
 
@@ -195,6 +201,7 @@ def _pack_check_ins(check_ins: Sequence[CheckIn], sensors: Mapping[str, int]) ->
             battery.gauge_step_j,
             battery.service_end_unix_s,
             battery.service_life_s,
+            item.excluded_model_bits,
         )
         for item in check_ins
     ]
@@ -212,6 +219,7 @@ def build_reports(
     rows = _convert_check_ins(packed, view.round.written_unix_s)
     row_counts = [item.check_in_count for item in requests]
     rows["gateway"] = gateways = np.repeat([item.gateway for item in requests], row_counts)
+    _merge_labels(ledger, view.control, rows)
     # A report with a new number was sent after the reply to the previous one. Of any other, nothing is known.
     is_new = (
         np.repeat([item.report_number for item in requests], row_counts)
@@ -233,6 +241,19 @@ def build_reports(
         report_numbers,
     )
     return reports, rows, report_rows
+
+
+def _merge_labels(ledger: Ledger, control: Control, rows: Records) -> None:
+    """Make `has_labels` of `rows` say whether a sensor can train any model, and not only model 0."""
+    if not control.added_models:
+        return
+    model_bits = ledger.get_model_bits()[rows["gateway"]]
+    if DEFAULT_MODEL_ID in control.active_models:
+        default_bit = get_model_bit(DEFAULT_MODEL_ID)
+        lacks_labels = rows["has_labels"] == 0
+        rows["excluded_model_bits"] = rows["excluded_model_bits"] & ~default_bit | default_bit * lacks_labels
+        model_bits |= default_bit  # A sibling of the relay may serve the job.
+    rows["has_labels"] = model_bits & ~rows["excluded_model_bits"] != 0
 
 
 def build_report_rows(check_ins: Sequence[CheckIn], unix_s: float = 0.0) -> Records:
@@ -326,9 +347,10 @@ def _build_hand_overs(ledger: Ledger, requests: Sequence[ResolvedCheckIns], now_
         len(claims),
         wake_at_s=np.minimum(now_s + claims["start_after_s"], latest_start_s),
         is_of_earlier_round=claims["round_id"] < ledger.round_id,
-        **{name: claims[name] for name in ("sensor", "mode", "gateway", "estimated_j", "upload_limit_bytes")},
+        **{name: claims[name] for name in claims.dtype.names or () if name in (HAND_OVER_DTYPE.names or ())},
     )
-    is_offered = ledger.find_jobs_at(rows["sensor"], rows["gateway"]) & ~ledger.find_new_offloads(rows)
+    is_offered = ledger.find_jobs_at(rows["sensor"], rows["gateway"], rows["model"])
+    is_offered &= ~ledger.find_new_offloads(rows)
     return rows.compress(is_offered | rows["is_of_earlier_round"])
 
 

@@ -7,6 +7,7 @@ from joulefed.planner.ledger.checkpoint import StoredTable, decode_table, encode
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.table import Table, add_column
 from joulefed.planner.types import Floats, Indexes, Mask
+from joulefed.protocol.models import MAX_MODEL_COUNT
 
 CYCLE_ROUND_COUNT = 96  # A day: every sensor should have an update applied, and a shortage of energy recurs.
 HISTORY_ROUND_COUNT = 7  # A median over this many rounds ignores an event that shows in up to three.
@@ -32,6 +33,10 @@ class GatewayEstimates(Table):
     called_round_number: Indexes = add_column("i4", -1)  # It takes part in that round, whatever the cohort.
 
 
+class FarmEstimates(Table):
+    served_round_numbers: Indexes = add_column("i4", 0, MAX_MODEL_COUNT)  # By model index: its last update.
+
+
 class Statistics(msgspec.Struct):
     """Values for the whole partition."""
 
@@ -46,6 +51,7 @@ class Statistics(msgspec.Struct):
     local_success_rate: float = DEFAULT_SUCCESS_RATE
     able_fraction: float = DEFAULT_ABLE_FRACTION  # Of the last round's sensors: those that could have a job.
     scarce_round_number: int | None = None  # Of the last round that was short of energy.
+    failed_round_numbers: dict[int, int] = {}  # By model id: the last round in which its jobs failed.
     # The forecast of the next round; see next_quorum.py.
     ledger_fraction: float | None = None  # Of the known sensors, those whose budgets allow a job.
     ledger_error: float = 0.0  # The last round's count of such sensors, less the one that was forecast.
@@ -58,6 +64,7 @@ class _Stored(msgspec.Struct):
     statistics: Statistics
     sensors: StoredTable
     gateways: StoredTable
+    farms: StoredTable | None = None  # Since release 0.5.0.
 
 
 class History:
@@ -65,10 +72,11 @@ class History:
         self.statistics = Statistics()
         self.sensors = SensorEstimates()
         self.gateways = GatewayEstimates()
+        self.farms = FarmEstimates()
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(
-            _Stored(self.statistics, *map(encode_table, (self.sensors, self.gateways)))
+            _Stored(self.statistics, *map(encode_table, (self.sensors, self.gateways, self.farms)))
         )
 
     @classmethod
@@ -77,12 +85,15 @@ class History:
         history.statistics = stored.statistics
         history.sensors.load_columns(decode_table(stored.sensors))
         history.gateways.load_columns(decode_table(stored.gateways))
+        if stored.farms:
+            history.farms.load_columns(decode_table(stored.farms))
         return history
 
     def add_declared_rows(self, ledger: Ledger) -> None:
         self.sensors.ensure_width("log_goodput", ledger.reports.goodput_bps.shape[1])
         self.sensors.ensure_rows(ledger.sensors.row_count)
         self.gateways.ensure_rows(ledger.gateways.row_count)
+        self.farms.ensure_rows(ledger.farms.row_count)
 
 
 def update_rate(prior: float, is_success: Mask, prior_weight: float = 1.0) -> float:

@@ -34,12 +34,13 @@ class Progress:
         sensors, gateways, wake_at_s = sensors.take(order), gateways.take(order), wake_at_s.take(order)
         phases, is_local = ledger.jobs.phase.take(sensors), ledger.jobs.mode.take(sensors) == Mode.LOCAL.value
         self._sensors, self.gateways, self.is_local = sensors, gateways, is_local
+        self.models = ledger.jobs.model.take(sensors).astype(np.int64)
         self.is_running = phases == JobPhase.RUNNING.value
         self.is_accepted = phases == JobPhase.ACCEPTED.value
         is_lost, airtime_s = phases == JobPhase.LOST.value, self._compute_airtimes()
 
         # A lost upload keeps its airtime and takes no core.
-        self.queues = Queues(ledger.gateways, latency_s)
+        self.queues = Queues(ledger.gateways, state.job_cpu_s, latency_s)
         sent_at_s = simulate_fifo(gateways, wake_at_s, airtime_s)
         self.queues.channel_free_at_s[gateways] = sent_at_s
         self.finish_at_s = finish_at_s = sent_at_s + self.queues.tail_s.take(gateways)
@@ -80,6 +81,8 @@ class Progress:
 
         # The probabilities that a new job, and each running one, yields an update.
         is_counted, past = self.is_live.take(gateways), state.statistics
+        if state.failing_bits:
+            is_counted &= state.failing_bits >> self.models & 1 == 0
         timeout_at_s = sent_at_s - airtime_s + compute_upload_timeout(airtime_s) + 0.5
         is_uploaded = ~is_local & (timeout_at_s < self.heard_at_s.take(gateways))
         self.offload_rate = update_rate(past.offload_success_rate, ~is_lost[is_uploaded & is_counted])
@@ -89,6 +92,7 @@ class Progress:
         self.local_rate = update_rate(prior, self.is_accepted[is_due & is_local & is_counted])
         rates = np.where(is_local, self.local_rate, self.offload_rate)
         rates = np.where(is_uploaded, UPLOADED_SUCCESS_RATE, rates) * (self.is_running & is_counted & ~is_due)
+        self.success_rates = rates
         self.yields = rates * np.where(is_local, LOCAL_ON_TIME_PROBABILITY, 1.0)  # By `finish_at_s`.
         self.variances = self.yields * (1 - rates)
 

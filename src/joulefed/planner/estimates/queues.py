@@ -15,9 +15,9 @@ MAX_MODELLED_CORE_COUNT = 256  # Further cores are ignored, which only makes pre
 class Queues:
     """Arrays are by gateway."""
 
-    def __init__(self, table: GatewayTable, latency_s: Floats) -> None:
-        self.job_cpu_s, self.latency_s = table.job_cpu_s.copy(), latency_s
-        self.tail_s = table.job_cpu_s + latency_s  # From the end of an upload until the update arrives.
+    def __init__(self, table: GatewayTable, job_cpu_s: Floats, latency_s: Floats) -> None:
+        self.job_cpu_s, self.latency_s = job_cpu_s.copy(), latency_s
+        self.tail_s = job_cpu_s + latency_s  # From the end of an upload until the update arrives.
         self.free_slot_counts = table.count_free_slots()
         self.channel_free_at_s = np.full(table.row_count, -np.inf)
         # The end of the local jobs' downloads, which pass the waiting offloads.

@@ -10,6 +10,7 @@ from joulefed.planner.estimates.history import CYCLE_ROUND_COUNT, History
 from joulefed.planner.estimates.sensors import SensorPredictor
 from joulefed.planner.ledger.energy import SHORTFALL_GRID_J, estimate_drain_risks
 from joulefed.planner.ledger.ledger import Ledger
+from joulefed.planner.models import order_models
 from joulefed.planner.policies.parameters import POLICIES
 from joulefed.planner.table import Table, add_column
 from joulefed.planner.types import Floats, Indexes, Mask, RoundSpec
@@ -23,12 +24,18 @@ MAX_WINDOW_FRACTION = 0.5  # Of the deadline: no policy waits for a longer wake 
 ROUNDING_MARGIN_J = 1e-9  # Keeps `cost <= budget - reserve` true in any order of evaluation.
 TIE_BREAK_FRACTION = 1e-3  # The range of the random factor that orders equal sensors.
 MIN_DRAIN_PROBABILITY = 0.01  # Per period, of a loss beyond the reserve. Less is a gauge's noise.
+NO_MODEL, SURPLUS = -1, -2  # In place of a model's index; see selection/allocation.py.
 
 
 class RoundSensors(Table):
     priority_scale: Floats = add_column("f8", 1.0)  # Multiplies the price, and the airtime in the ranking.
     second_poll_at_s: Floats = add_column("f8", -np.inf)  # Follows the poll that the gateway chose.
     is_in_next_forecast: Mask = add_column("?", False)
+    model: Indexes = add_column("i1", NO_MODEL)  # The index of the model that it is allocated to.
+
+
+class RoundFarms(Table):
+    model: Indexes = add_column("i1", NO_MODEL)  # If the whole farm is allocated to one.
 
 
 class RoundState:
@@ -61,13 +68,22 @@ class RoundState:
         if self.has_drains:
             is_likely = self.drain_rates * settings.period_s > MIN_DRAIN_PROBABILITY
             self.safe_headroom_j = max(SHORTFALL_GRID_J[is_likely].max() - settings.reserve_j, 0.0)
+        self.models = order_models(spec.list_models(), spec.round_id)
+        self.due_bits = sum(model.bit for model in self.models)
+        self.local_bits = sum(model.bit for model in self.models if model.is_local)
+        self.failing_bits = 0  # The jobs of these models say nothing about the others' success.
+        self.quorum: float = spec.quorum  # See `Demand.quorum`.
         self.sensors = RoundSensors()
+        self.farms = RoundFarms(ledger.farms.row_count)
+        sensors = ledger.jobs.phase.nonzero()[0]
+        self.farms.model[ledger.sensors.farm[sensors]] = ledger.jobs.model[sensors]
         self.contacts = Contacts(ledger, history, spec, now_s)
         self.arrivals = Arrivals(ledger, self.statistics, self.salt, self._find_active_sensors())
         self.is_farm_overdue: Mask = np.zeros(0, bool)  # For the next round, once this one has closed.
         self.predictor = SensorPredictor(ledger, history, self.arrivals, spec)
         self.max_farm_size = int(np.bincount(ledger.sensors.farm).max(initial=0)) - ledger.sensors.row_count
         self.add_declared_rows()
+        self.update_job_costs()
         self.reset_availability()
 
     def record_senders(self, senders: Indexes) -> None:
@@ -90,9 +106,31 @@ class RoundState:
         self.is_live: Mask = is_live | (np.bincount(farms, is_live)[farms] == 0)
         self.slot_counts: Indexes = slot_counts * self.policy.allows_offload
 
+    def update_job_costs(self) -> None:
+        """Set each gateway's CPU time per job, and the parameters of its batches, by its farm's model."""
+        ledger, table = self.ledger, self.ledger.gateways
+        self.job_cpu_s: Floats = table.job_cpu_s
+        self.batch_parameter_counts: Indexes = table.slice_parameter_count
+        if not self.spec.models:
+            return
+        indexes = np.array([model.index for model in self.models])
+        job_cpu_s = np.zeros((table.row_count, len(indexes)))
+        job_cpu_s[: len(ledger.model_job_cpu_s)] = ledger.model_job_cpu_s[:, indexes]
+        job_cpu_s = np.where(job_cpu_s > 0, job_cpu_s, table.job_cpu_s[:, None])
+        sizes = np.array([model.parameter_count for model in self.models])
+        sizes = np.where(sizes > 0, sizes, table.slice_parameter_count[:, None])
+        # A gateway without a model of its own is expected to serve all that it can.
+        is_served = ledger.get_model_bits()[:, None] >> indexes & 1 != 0
+        is_own = np.append(self.farms.model, NO_MODEL)[table.farm, None] == indexes
+        is_served = np.where(is_own.any(axis=1, keepdims=True), is_own, is_served)
+        weights = is_served * np.array([model.quorum for model in self.models]) + 1e-9
+        self.job_cpu_s = np.average(job_cpu_s, axis=1, weights=weights)
+        self.batch_parameter_counts = np.average(sizes, axis=1, weights=weights).round().astype(np.int64)
+
     def reset_availability(self) -> None:
         """Set what the gateways can take in a round without jobs."""
         table = self.ledger.gateways
+        self.served_bits = self.due_bits  # The models that get further jobs.
         self.set_availability(table.contact_at_s >= self.history.gateways.failed_at_s, table.capacity)
 
     def find_heard_gateways(self) -> Mask:
@@ -107,6 +145,9 @@ class RoundState:
         old_gateway_count = self.contacts.table.row_count
         self.contacts.table.ensure_rows(self.ledger.gateways.row_count)
         self.contacts.table.is_active[old_gateway_count:] = True
+        self.farms.ensure_rows(self.ledger.farms.row_count)
+        if not self.spec.models or old_gateway_count < self.contacts.table.row_count:
+            self.update_job_costs()
         if old_count < sensor_count:
             self.arrivals.table.ensure_rows(sensor_count)
             self.sensors.ensure_rows(sensor_count)

@@ -30,8 +30,8 @@ class Transfers:
 
     def __init__(self, state: RoundState, partition_count: int, now_s: float) -> None:
         table, settings = state.ledger.gateways, state.spec.settings
-        self.is_large = table.slice_parameter_count >= MIN_LARGE_PARAMETER_COUNT
-        batch_bits = self.is_large * table.slice_parameter_count * settings.dense_batch_bits
+        self.is_large = state.batch_parameter_counts >= MIN_LARGE_PARAMETER_COUNT
+        batch_bits = self.is_large * state.batch_parameter_counts * settings.dense_batch_bits
         max_lead_s = MAX_LEAD_FRACTION * settings.close_after_s
         # Every replica receives every batch.
         total_bits = partition_count * batch_bits[state.contacts.table.is_active].sum()

@@ -9,7 +9,7 @@ from joulefed.errors import JoulefedError
 from joulefed.planner.arrays import match_keys
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.ledger.tables import JobPhase
-from joulefed.planner.types import Floats, Mask, Plan, Records
+from joulefed.planner.types import Floats, Mask, Plan, Records, RoundSpec
 from joulefed.protocol.outcomes import Mode
 
 RELATIVE_TOLERANCE = 1e-9  # Two orders of evaluating a cost differ by rounding.
@@ -45,6 +45,7 @@ def check_plan(ledger: Ledger, plan: Plan, now_s: float, *, checks_retries: bool
             offers = ledger.get_jobs(bound["sensor"])
             is_offered = (bound["mode"] == offers["mode"]) & (bound["gateway"] == offers["gateway"])
             _require_all(is_offered, bound, "differs from an offer that may have been handed over")
+        _check_models(ledger, ledger.spec, jobs)
         _check_prices(ledger, jobs, _recompute_upload_sizes(ledger, jobs))
         charge_j = jobs["limit_j" if jobs is plan.offers else "estimated_j"]
         is_affordable = charge_j <= ledger.get_budgets(sensors, now_s) - reserve_j
@@ -82,6 +83,18 @@ def _check_repeated_jobs(ledger: Ledger, jobs: Records, reserve_j: float, now_s:
     _check_prices(ledger, jobs, np.where(has_limit, limits_bytes, ledger.sensors.raw_bytes[sensors]))
     is_affordable = jobs["estimated_j"] <= ledger.get_job_budgets(sensors, now_s) - reserve_j
     _require_all(is_affordable, jobs, f"exceeds the recorded budget minus reserve_j={reserve_j:g}")
+
+
+def _check_models(ledger: Ledger, spec: RoundSpec, jobs: Records) -> None:
+    """The budgets and capacities need no check by model, since they cover the jobs of all."""
+    bits = 1 << jobs["model"]
+    models = spec.list_models()
+    _require_all(bits & sum(model.bit for model in models) != 0, jobs, "is for a model that is not due")
+    is_offload = jobs["mode"] == Mode.OFFLOAD.value
+    local_bits = sum(model.bit for model in models if model.is_local)
+    _require_all(is_offload | (bits == local_bits), jobs, "is a local job of a model that sensors lack")
+    bits &= ledger.get_model_bits()[jobs["gateway"]] & ~ledger.reports.excluded_model_bits[jobs["sensor"]]
+    _require_all(bits != 0, jobs, "is for a model that its sensor or its gateway cannot train")
 
 
 def _check_offers(ledger: Ledger, offers: Records) -> None:
@@ -127,7 +140,7 @@ def _check_prices(ledger: Ledger, jobs: Records, raw_bytes: Floats) -> None:
 
 def _compare_jobs(left: Records, right: Records) -> Mask:
     is_equal: Mask = (left["mode"] == right["mode"]) & (left["gateway"] == right["gateway"])
-    is_equal &= left["estimated_j"] == right["estimated_j"]
+    is_equal &= (left["estimated_j"] == right["estimated_j"]) & (left["model"] == right["model"])
     return is_equal
 
 

@@ -49,6 +49,7 @@ from joulefed.planner.types import (
 from joulefed.protocol.cohorts import find_standby
 from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.messages import SensorProfile
+from joulefed.protocol.models import MAX_MODEL_COUNT
 from joulefed.protocol.outcomes import DecisionReason, Mode
 from joulefed.protocol.sensor_energy import MQTT_BUDGET_J, MQTT_GOODPUT_BPS
 from joulefed.protocol.settings import RoundSettings
@@ -84,6 +85,9 @@ class Ledger:
         self.accepted_count = 0
         # Disabled only for new jobs. The coordinator sets them before each plan, and no checkpoint has them.
         self.quarantined_gateways: Indexes = np.empty(0, np.int64)
+        # Likewise, by gateway: the models that it may serve, and its CPU time for a job of each model index.
+        self.model_bits: Indexes = np.empty(0, np.int32)
+        self.model_job_cpu_s: Floats = np.empty((0, MAX_MODEL_COUNT))  # 0 stands for `job_cpu_s`.
         self.farms = FarmTable()
         self.gateways = GatewayTable(1)  # So that a masked lookup of gateway -1 is always in range.
         self.expiries = ExpiryTable(ROUND_HISTORY_LENGTH)
@@ -134,6 +138,13 @@ class Ledger:
         self.farms.ensure_width("gateways", int(gateways["slot"].max(initial=0)) + 1)
         self.reports.ensure_width("goodput_bps", self.farms.gateways.shape[1])
         self.farms.gateways[gateways["farm"], gateways["slot"]] = gateways["gateway"]
+
+    def get_model_bits(self) -> Indexes:
+        """Return `model_bits` for every gateway. One that it does not cover yet may serve any model."""
+        if (missing_count := self.gateways.row_count - len(self.model_bits)) > 0:
+            all_bits = np.full(missing_count, 2**MAX_MODEL_COUNT - 1, np.int32)
+            self.model_bits = np.append(self.model_bits, all_bits)
+        return self.model_bits
 
     def declare_sensors(self, rows: Records) -> None:
         """Insert or replace `rows` (SENSOR_DTYPE). A sensor is declared before its first report."""
@@ -212,7 +223,7 @@ class Ledger:
             return
         reports, jobs = self.reports, self.jobs
         if is_published:
-            served = (jobs.phase == JobPhase.ACCEPTED.value).nonzero()[0]
+            served = self.find_accepted_sensors()
             reports.served_round_number[served] = self.round_number
             reports.served_observation_tag[served] = jobs.observation_tag[served]
         reports.finalize_reasons(self.round_id, is_published)
@@ -347,6 +358,7 @@ class Ledger:
             woke_at_s=np.minimum(table.woke_at_s[sensors], requested_at_s),
             # The recorded report may not describe the device that sends an outdated one.
             has_labels=(rows["has_labels"] != 0) & ~is_outdated,
+            excluded_model_bits=rows["excluded_model_bits"],
         )
         if is_outdated.any():
             kept = (~is_outdated).nonzero()[0]
@@ -428,8 +440,19 @@ class Ledger:
         table.poll_at_s[sensors] = np.where(has_job, np.inf, poll_at_s)
         table.record_decisions(decisions.compress(~has_job), self.round_id)
 
-    def record_updates(self, sensors: Indexes, now_s: float, gateways: Indexes | None = None) -> None:
-        """Record the accepted updates of the distinct `sensors`, by default from their jobs' gateways."""
+    def record_updates(
+        self,
+        sensors: Indexes,
+        now_s: float,
+        gateways: Indexes | None = None,
+        model_indexes: Indexes | None = None,
+    ) -> None:
+        """Record the accepted updates of the distinct `sensors`, by default with their jobs' values.
+
+        `model_indexes` is by sensor.
+        """
+        if model_indexes is not None:
+            self.jobs.write_rows(sensors, model=model_indexes)
         senders = self.jobs.gateway[sensors] if gateways is None else gateways
         self.gateways.write_rows(senders, contact_at_s=now_s)
         self.accepted_count += self._end_jobs(sensors, JobPhase.ACCEPTED, now_s)
@@ -466,9 +489,13 @@ class Ledger:
         is_obsolete: Mask = is_full | table.is_disabled[gateways] | jobs.is_withdrawn[sensors]
         return is_obsolete
 
-    def find_jobs_at(self, sensors: Indexes, gateways: Indexes) -> Mask:
-        """Return whether each of `sensors` has had a job or offer of the newest round at its gateway."""
+    def find_accepted_sensors(self) -> Indexes:
+        return np.flatnonzero(self.jobs.phase == JobPhase.ACCEPTED.value)
+
+    def find_jobs_at(self, sensors: Indexes, gateways: Indexes, model_indexes: Indexes | int = 0) -> Mask:
+        """Return which of `sensors` have had a job or offer of the newest round at that gateway and model."""
         has_job: Mask = self.jobs.update_slots[sensors] >> self.gateways.slot[gateways] & 1 != 0
+        has_job &= self.jobs.model_bits[sensors] >> model_indexes & 1 != 0
         has_job &= self.gateways.farm[gateways] == self.sensors.farm[sensors]
         return has_job
 
@@ -520,6 +547,10 @@ class Ledger:
         modes = self.jobs.mode * (self.jobs.phase >= _RUNNING)
         return int(np.count_nonzero(modes)), int(np.count_nonzero(modes == _OFFLOAD))
 
+    def count_model_jobs(self) -> Indexes:
+        """Return how many jobs of the newest round have started, by model index."""
+        return np.bincount(self.jobs.model[self.jobs.phase >= _RUNNING], minlength=MAX_MODEL_COUNT)
+
     def find_new_offloads(self, jobs: Records) -> Mask:
         """Return which of `jobs` need a slot that their sensor does not have yet."""
         is_new: Mask = self.jobs.offload_slots[jobs["sensor"]] >> self.gateways.slot[jobs["gateway"]] & 1 == 0
@@ -533,6 +564,7 @@ class Ledger:
         np.add.at(self.gateways.job_count, rows["gateway"][is_new_offload], 1)
         jobs.offload_slots[sensors] |= slot_bits * is_new_offload
         jobs.update_slots[sensors] |= slot_bits
+        jobs.model_bits[sensors] |= 1 << rows["model"]
         jobs.is_withdrawn[sensors] = False
         jobs.write_records(sensors, rows)
         self._change_charges(sensors, np.maximum(jobs.charge_j[sensors], limits_j))
@@ -575,6 +607,8 @@ class Ledger:
         rows, jobs = rows.compress(~rows["is_of_earlier_round"]), self.jobs
         sensors = rows["sensor"].copy()
         rows["estimated_j"] = costs_j = np.minimum(rows["estimated_j"], jobs.charge_j[sensors])
+        is_accepted = jobs.phase[sensors] == JobPhase.ACCEPTED.value  # Its update has shown the model.
+        rows["model"][is_accepted] = jobs.model[sensors[is_accepted]]
         jobs.write_records(sensors, rows)
         is_resolved = self.charges.resolver[sensors] >= 0
         self._change_charges(sensors[is_resolved], costs_j[is_resolved])
@@ -605,7 +639,7 @@ class Ledger:
         gateways = gateways[jobs.offload_slots[sensors, None] >> np.arange(gateways.shape[1]) & 1 != 0]
         job_counts = self.gateways.job_count[gateways] - np.bincount(gateways)[gateways]
         self.gateways.write_rows(gateways, job_count=job_counts)
-        jobs.write_rows(sensors, offload_slots=0, update_slots=0)
+        jobs.write_rows(sensors, offload_slots=0, update_slots=0, model_bits=0)
 
     def _end_jobs(self, sensors: Indexes, phase: JobPhase, now_s: float) -> int:
         """Return how many jobs enter `phase`. An update overrides a loss, and either implies a hand-over."""

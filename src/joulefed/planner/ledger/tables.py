@@ -88,6 +88,7 @@ class ReportTable(Table):
     age_s: Floats = add_column("f8", 0.0)  # Of the measurement, when it was recorded.
     pending_j: Floats = add_column("f8", 0.0)  # Charges of the jobs that may run after the measurement.
     has_labels: Mask = add_column("?", False)  # False also if the sensor may get no job for another reason.
+    excluded_model_bits: Indexes = add_column("u2", 0)  # The models to which `has_labels` does not apply.
     relay: Indexes = add_column("i4", -1)
     missing_bytes: Indexes = add_column("i4", 0)
     goodput_bps: Floats = add_column("f8", 0.0, 1)  # By slot.
@@ -162,6 +163,7 @@ class JobTable(Table):
     phase: Indexes = add_column("i1", JobPhase.NONE.value)
     mode: Indexes = add_column("i1", 0)
     reason: Indexes = add_column("i1", 0)
+    model: Indexes = add_column("i1", 0)  # Its index.
     gateway: Indexes = add_column("i4", -1)
     estimated_j: Floats = add_column("f8", 0.0)
     budget_j: Floats = add_column("f8", 0.0)
@@ -177,5 +179,6 @@ class JobTable(Table):
     headroom_j: Floats = add_column("f4", 0.0)
     # These cover the replaced offers too, since any of them may have been handed over.
     charge_j: Floats = add_column("f8", 0.0)
+    model_bits: Indexes = add_column("i4", 0)  # The models that the update may be for.
     update_slots: Indexes = add_column("i4", 0)  # Has the bit of each gateway that may send the update,
     offload_slots: Indexes = add_column("i4", 0)  # and here for each whose `job_count` includes the job.

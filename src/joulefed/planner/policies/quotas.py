@@ -161,7 +161,7 @@ def fill_window_quota(
 ) -> tuple[DecisionReason, Floats]:
     """Give jobs to any waiting sensors. Partitions share them in proportion to their candidates."""
     state, arrivals, peers = snapshot.state, snapshot.state.arrivals, snapshot.current_peers
-    elapsed_s, quorum = state.get_elapsed_time(admission.now_s), state.spec.quorum
+    elapsed_s, quorum = state.get_elapsed_time(admission.now_s), state.quorum
     job_count, reason = (
         snapshot.farm_job_counts.sum() + snapshot.added_job_count,
         DecisionReason.AWAITING_PLAN,
@@ -247,6 +247,8 @@ def _fill_from_waiting_sensors(snapshot: Snapshot, admission: Admission, quota: 
     options = Options(state, ledger.get_balances(is_waiting.nonzero()[0], now_s), now_s)
     if not len(rows := (options.is_feasible & ~options.is_last_resort).nonzero()[0]):
         return 0.0
+    if snapshot.demand:
+        options = snapshot.demand.restrict_modes(options)
     if not state.policy.repairs:
         admission.queues.free_slot_counts[:], limit_at_s = len(rows), np.inf
     choice = prioritize_sensors(state, options.select_rows(rows), admission.queues, quota, now_s)

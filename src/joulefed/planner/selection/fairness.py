@@ -93,7 +93,7 @@ def _estimate_slack(state: RoundState, sensors: Indexes) -> Floats:
     options = Options(state, balances, state.opened_at_s)
     gateways = options.select_home(options.gateways)
     airtime_s = options.select_home(options.offload_airtime_s)
-    offload_s = airtime_s + state.ledger.gateways.job_cpu_s[gateways]
+    offload_s = airtime_s + state.job_cpu_s[gateways]
     offload_s[airtime_s >= MAX_AIRTIME_S] = np.inf
     local_s = options.local_airtime_s + options.train_s
     slack_s = close_s - state.history.gateways.latency_s[gateways] - np.minimum(offload_s, local_s)

@@ -15,6 +15,7 @@ import numpy as np
 from joulefed.planner.arrays import find_row_minimums, rank_within_groups
 from joulefed.planner.estimates.history import DEFAULT_ATTENDANCE
 from joulefed.planner.selection.admission import Choice
+from joulefed.planner.selection.allocation import Allocation
 from joulefed.planner.selection.options import Options
 from joulefed.planner.selection.ranking import COUNT_TOLERANCE, FinishTimes, Ranking, compute_tolerance
 from joulefed.planner.selection.tally import Tally
@@ -51,6 +52,8 @@ class Forecast:
                 (2 * now_s + previous.earliest_end_at_s) / 3 if tally.has_window_ended else previous.end_at_s
             )
 
+        self._allocation: Allocation | None = None
+
         def rank_candidates(end_at_s: float) -> float:
             """Set the ranking and the target. Return the first time at which a farm's limit binds."""
             options = self._exclude_blocking_jobs(candidates.options)
@@ -65,6 +68,10 @@ class Forecast:
                 yields = weights * progress.estimate_yields(np.less(*times))
                 curve = committed + grid.accumulate_curve(finish_at_s, yields, now_s)
                 self.target = target = Target(tally, grid, curve, committed, variance)
+                if tally.demand:
+                    self._allocation = Allocation(tally, tally.demand, times, excess, target)
+                    end_times_s = np.minimum(self._allocation.find_end_times(), state.limit_at_s)
+                    target.postpone_times(*end_times_s.tolist())
                 if abs(target.end_at_s - end_at_s) <= compute_tolerance(
                     state.get_elapsed_time(target.end_at_s)
                 ):
@@ -81,13 +88,21 @@ class Forecast:
         spare_s = SPARE_S + SPARE_FRACTION * state.get_elapsed_time(target.limit_at_s)
         self.spare_limit_at_s = min(target.limit_at_s + spare_s, state.limit_at_s)
         self.is_limited_by_farms = bool(excess_at_s <= target.limit_at_s)
-        self.max_prices = self._find_max_prices(times, target.end_at_s)[
-            state.ledger.gateways.farm
-        ]  # By gateway.
         self.lossless_count = self._count_lossless_updates()
+        self.options = options  # Without those that the allocation to models rules out.
+        if tally.demand and self._allocation:
+            self.times, farm_prices = self._allocation.allocate_candidates(target)
+            self.options = options.restrict_options(
+                (self.times.offload_at_s == times.offload_at_s)[:, None],
+                self.times.local_at_s == times.local_at_s,
+            )
+            self._allocation = None
+        else:
+            farm_prices = self._find_max_prices(times, target.end_at_s)
+        self.max_prices = farm_prices[state.ledger.gateways.farm]  # By gateway.
         power_w = state.ledger.sensors.tx_power_w.take(options.sensors)
         # A copy that stands for an unknown sensor is no reason to turn a real one away.
-        if 0 < candidates.known_count == len(power_w) and np.ptp(power_w):
+        if 0 < candidates.known_count == len(power_w) and np.ptp(power_w) and not tally.demand:
             self._exclude_expensive_radios(power_w)
         peers = [(peer.reachable_count, peer.lossless_count) for peer in tally.current_peers]
         # The quorum counts as reachable while a part of the fleet is unknown.
@@ -130,6 +145,8 @@ class Forecast:
         """
         target, scales = self.target, options.priority_scales
         options = self._exclude_blocking_jobs(options)
+        if self.tally.demand:
+            options = self.tally.demand.restrict_modes(options, excludes_surplus=True)
         ranked = [
             self.ranking.estimate_finish_times(options, slot, ready_at_s, scales * column)
             for slot, column in enumerate(discounts.T)
@@ -168,7 +185,7 @@ class Forecast:
         gateways = options.select_home(options.gateways).clip(0)
         counts = np.bincount(gateways, candidates.probabilities * is_short, table.row_count)
         has_offloads = np.minimum(counts, self.state.slot_counts) > 1
-        limits_s = np.maximum(table.job_cpu_s / table.core_count, MAX_HARMLESS_AIRTIME_S)
+        limits_s = np.maximum(self.state.job_cpu_s / table.core_count, MAX_HARMLESS_AIRTIME_S)
         return np.where(has_offloads, limits_s, np.inf)
 
     def _exclude_blocking_jobs(self, options: Options) -> Options:

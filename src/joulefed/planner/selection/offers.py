@@ -31,7 +31,7 @@ class OfferPlanner:
 
     def __init__(self, forecast: Forecast) -> None:
         state, ledger, candidates = forecast.state, forecast.state.ledger, forecast.tally.candidates
-        options, times, limit_at_s = candidates.options, forecast.times, forecast.target.limit_at_s
+        options, times, limit_at_s = forecast.options, forecast.times, forecast.target.limit_at_s
         self._forecast, self._state, self._ledger = forecast, state, ledger
         self._discount = np.exp(-SPARE_SIGMA_COUNT * state.statistics.fading_sigma)
         gateways, prices = options.select_home(options.gateways), options.select_home(options.offload_prices)
@@ -89,7 +89,10 @@ class OfferPlanner:
         poll_at_s, second_at_s = reports.poll_at_s[sensors], self._state.sensors.second_poll_at_s[sensors]
         sensors = sensors[(poll_at_s > admission.now_s) & (poll_at_s != second_at_s)]
         # A sensor that is asking may have got a job in this plan, so its offer is not renewed.
-        is_repriced = is_kept & (jobs.limit_j[held] < costs_j) & (reports.poll_at_s[held] > admission.now_s)
+        is_repriced = jobs.limit_j[held] < costs_j
+        if self._forecast.tally.demand:
+            is_repriced |= jobs.model[held] != self._state.sensors.model[held]
+        is_repriced &= is_kept & (reports.poll_at_s[held] > admission.now_s)
         offers = self._build_offers(admission, sensors, held[is_repriced])
 
         modes = np.zeros_like(jobs.mode)

@@ -5,6 +5,7 @@ scale. Among jobs that end the round equally soon, those with the lowest prices 
 """
 
 import copy
+import functools
 from typing import TypeVar
 
 import numpy as np
@@ -41,7 +42,11 @@ class Options:
         ledger, table, sensors = state.ledger, state.ledger.gateways, balances.sensors
         costs = compute_costs(ledger, balances, state.is_live)
         remaining_s = max(state.limit_at_s - max(now_s, state.opened_at_s), 0.0)
-        spendable_j = np.where(balances.has_labels, balances.budget_j - state.reserve_j, -1.0)
+        due_bits = ledger.get_model_bits().take(costs.gateways) & state.due_bits
+        due_bits &= ~ledger.reports.excluded_model_bits.take(sensors)[:, None]
+        due_bits *= balances.has_labels[:, None]
+        self._model_bits = due_bits & state.served_bits  # By slot.
+        spendable_j = (balances.budget_j - state.reserve_j)[:, None]
         self.sensors, self.budget_j, self.is_last_resort = sensors, balances.budget_j, balances.is_last_resort
         self.farms, self.gateways, self.offload_j = (
             ledger.sensors.farm.take(sensors),
@@ -59,7 +64,7 @@ class Options:
             airtime_s = costs.local_airtime_s + penalties_s[costs.gateways]
             local_slots = np.where(costs.local_j < np.inf, airtime_s, np.inf).argmin(axis=1)
         slot_s = costs.local_airtime_s + self.train_s[:, None]
-        slot_s[~(costs.local_j <= spendable_j[:, None])] = np.inf
+        slot_s[~(costs.local_j <= spendable_j) | (self._model_bits & state.local_bits == 0)] = np.inf
         self.local_slot_j = costs.local_j
         self.local_slot_airtime_s = np.where(slot_s <= remaining_s, costs.local_airtime_s, np.inf)
         if has_siblings:
@@ -70,17 +75,19 @@ class Options:
         self._set_local_slots(local_slots)
         local_s = select_slots(slot_s, local_slots)
 
-        unqueued_s = costs.offload_airtime_s + table.job_cpu_s.take(costs.gateways)
-        unqueued_s[~(costs.offload_j <= spendable_j[:, None])] = np.inf
+        unqueued_s = costs.offload_airtime_s + state.job_cpu_s.take(costs.gateways)
+        unqueued_s[~(costs.offload_j <= spendable_j) | (self._model_bits == 0)] = np.inf
         max_bytes = np.where(table.max_readings_bytes > 0, table.max_readings_bytes, np.inf)
         max_bytes = np.where(state.slot_counts > 0, max_bytes, -1.0)
         offload_s = np.where(costs.offload_bytes <= max_bytes.take(costs.gateways), unqueued_s, np.inf)
         self.offload_airtime_s = np.where(offload_s <= remaining_s, costs.offload_airtime_s, np.inf)
         self.duration_s = np.minimum(find_row_minimums(offload_s), local_s)  # The shortest, without queues.
         self.is_feasible: Mask = self.duration_s <= remaining_s
-        self._has_labels, self._fits_time = balances.has_labels, find_row_minimums(unqueued_s) <= remaining_s
+        self._has_labels = _merge_slots(due_bits) != 0
+        self._is_served = _merge_slots(self._model_bits) != 0
+        self._fits_time = find_row_minimums(unqueued_s) <= remaining_s
         self.lacks_energy = np.minimum(find_row_minimums(unqueued_s), local_s) == np.inf
-        self.lacks_energy &= balances.has_labels & (self.local_j < np.inf)
+        self.lacks_energy &= self._is_served & (self.local_j < np.inf)
         if has_siblings:
             can_offload = find_row_minimums(offload_s) <= remaining_s
             self.home_slots = np.where(can_offload, self._choose_home_slots(state), local_slots)
@@ -91,9 +98,13 @@ class Options:
         reasons = np.where(self.local_j < np.inf, DecisionReason.DEADLINE, DecisionReason.NO_LINK)
         reasons[self.lacks_energy] = DecisionReason.LOW_ENERGY.value
         reasons[self._fits_time] = DecisionReason.NO_CAPACITY.value
-        reasons[self.is_feasible] = DecisionReason.NOT_NEEDED.value
+        reasons[self.is_feasible | ~self._is_served] = DecisionReason.NOT_NEEDED.value
         reasons[~self._has_labels] = DecisionReason.NO_LABELS.value
         return reasons
+
+    def find_offload_bits(self) -> Indexes:
+        """Return the models that each sensor has a feasible offload for."""
+        return _merge_slots(self._model_bits * (self.offload_airtime_s < np.inf))
 
     def select_rows(self, rows: Indexes) -> "Options":
         options = copy.copy(self)
@@ -157,10 +168,15 @@ class Options:
         """
         table, gateways = state.ledger.gateways, self.gateways
         capacities = np.maximum(table.capacity, 1)
-        service_s = self.offload_airtime_s + (table.job_cpu_s / table.core_count + 1e-6)[gateways]
+        service_s = self.offload_airtime_s + (state.job_cpu_s / table.core_count + 1e-6)[gateways]
         draws = -np.log(hash_to_unit_interval((self.sensors[:, None] << 8) + np.arange(gateways.shape[1]), 0))
         scores = AFFINITY_EXPONENT * np.log(service_s) + np.log(draws / capacities[gateways])
         return np.asarray(scores.argmin(axis=1))
+
+
+def _merge_slots(bits: Indexes) -> Indexes:
+    merged: Indexes = functools.reduce(np.bitwise_or, bits.T)
+    return merged
 
 
 def select_slots(values: NDArray[Scalar], slots: Indexes | int) -> NDArray[Scalar]:

@@ -1,5 +1,6 @@
 """What the owner last computed over the whole partition, and when that is too old to decide by."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -75,7 +76,7 @@ class Snapshot(Tally):
         state, ledger, target = self.state, self.state.ledger, self.forecast and self.forecast.target
         lossless_count, min_count = (self.forecast or self).lossless_count, 0
         if target and (self.expects_unknown_sensors or not (target.encoded_curve or self.has_window_ended)):
-            min_count = state.spec.quorum
+            min_count = math.ceil(state.quorum)
         tallied_count = self.lossless_count + self.missing_count
         new_count = self.added_job_count - (ledger.accepted_count - self.accepted_count)
         return PartitionForecast(
@@ -97,6 +98,7 @@ class Snapshot(Tally):
             healthy_update_count=self.healthy_update_count,
             last_resort_count=self.last_resort_count,
             wake_window_s=state.arrivals.window_s,
+            models=self.demand.build_forecasts() if self.demand else (),
         )
 
     def _get_conditions(self, now_s: float) -> tuple[object, ...]:
@@ -109,4 +111,6 @@ class Snapshot(Tally):
             [peer.round_id == state.spec.round_id and 1 + bool(peer.supply_curve) for peer in self.peers],
             state.ledger.farms.gateways.shape,
             np.concatenate((table.capacity, table.core_count, table.job_cpu_s, table.is_disabled)).tobytes(),
+            state.ledger.get_model_bits().tobytes(),
+            self.demand and self.demand.count_complete_models(self.peers),
         )

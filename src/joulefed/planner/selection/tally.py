@@ -21,6 +21,7 @@ from joulefed.planner.estimates.round_state import RoundState
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.quorum import compute_farm_fraction
 from joulefed.planner.selection.candidates import Candidates
+from joulefed.planner.selection.demand import Demand
 from joulefed.planner.selection.schedule import Schedule
 from joulefed.planner.types import Floats, Indexes, Mask, PartitionForecast
 
@@ -39,9 +40,14 @@ class Tally:
         ledger, arrivals, heard_s = state.ledger, state.arrivals, state.get_heard_time(now_s)
         self.state, self.peers, self.now_s, self.accepted_count = state, peers, now_s, ledger.accepted_count
         state.predictor.measure_changes()
+        state.update_job_costs()
         self.progress = progress = Progress(state, len(peers) + 1, now_s)
         state.set_availability(progress.is_live, progress.count_open_slots())
-        self.candidates = candidates = Candidates(state, progress, peers, now_s)
+        state.served_bits = state.due_bits
+        self.candidates = Candidates(state, progress, peers, now_s)
+        self._schedules: dict[bytes, Schedule] = {}
+        self.demand = self._count_demand() if len(state.models) > 1 else None
+        candidates = self.candidates
         options, arrived = candidates.options, slice(candidates.arrived_count)
         self.peer_timeout_s = min(PEER_TIMEOUT_S, state.floor_start_s / 3)
         self.has_window_ended = arrivals.has_window_ended(heard_s)
@@ -69,7 +75,6 @@ class Tally:
         self.waiting_count, self.missing_count = np.count_nonzero(is_waiting), len(missing)
         self.missing_fraction = len(missing) / max(arrivals.known_count, 1)
         # By farm: the further jobs that the sensors that have checked in could get, without last resorts.
-        self._schedules: dict[bytes, Schedule] = {}
         self.possible_counts = self.get_schedule(is_healthy).job_counts
         possible_count = int(np.maximum(self.get_schedule(is_waiting).job_counts, self.possible_counts).sum())
         self.lossless_count = self.live_job_count + possible_count  # The updates if no further job is lost.
@@ -103,9 +108,9 @@ class Tally:
         return (job_count + int(np.count_nonzero(is_able))) / sensor_count if sensor_count else None
 
     @property
-    def missing_update_count(self) -> int:
+    def missing_update_count(self) -> float:
         peer_count = sum(peer.accepted_count for peer in self.current_peers)
-        return self.state.spec.quorum - self.accepted_count - peer_count
+        return self.state.quorum - self.accepted_count - peer_count
 
     @property
     def farm_count(self) -> int:
@@ -115,7 +120,7 @@ class Tally:
     def farm_limit(self) -> float:
         """The most jobs that one farm gets, unless the others cannot supply the rest of the quorum."""
         fraction = compute_farm_fraction(self.farm_count)
-        return max(math.floor(fraction * self.state.spec.quorum + 1e-9), 1) if fraction < 1 else math.inf
+        return max(math.floor(fraction * self.state.quorum + 1e-9), 1) if fraction < 1 else math.inf
 
     def get_schedule(self, is_included: Mask) -> Schedule:
         """Return the schedule of the first candidates, for which `is_included` is true."""
@@ -141,7 +146,7 @@ class Tally:
         if not (self.last_resort_count and self.missing_count and len(peers) == len(self.peers)):
             return False
         count = self.live_job_count + float(self.candidates.probabilities.sum())
-        return count + sum(peer.healthy_update_count for peer in peers) < self.state.spec.quorum
+        return count + sum(peer.healthy_update_count for peer in peers) < self.state.quorum
 
     def has_unknown_peers(self, now_s: float) -> bool:
         """For a moment, a peer without a curve is assumed to have as many updates per sensor; then, none."""
@@ -170,7 +175,7 @@ class Tally:
         missing_count, rate = max(self.missing_update_count, 0), max(success_rate, MIN_LIMIT_SUCCESS_RATE)
         margin_count = math.sqrt(missing_count * (1 - rate) / (1 - DEFAULT_SUCCESS_RATE))
         margin_count += (missing_count + margin_count) * (DEFAULT_SUCCESS_RATE / rate - 1)
-        if (lacking_count := state.spec.quorum - count) + margin_count <= 0:
+        if (lacking_count := state.quorum - count) + margin_count <= 0:
             return 0.0
         lacking_counts = np.array([lacking_count, lacking_count + margin_count])
         totals = np.zeros(1 + max(map(len, gains)))
@@ -192,7 +197,7 @@ class Tally:
             is_current = peer.round_id == self.state.spec.round_id
             other_counts += peer.tallied_counts[1] if is_current else peer.sensor_count
         limit = self.farm_limit + np.where(
-            other_counts < self.state.spec.quorum,
+            other_counts < self.state.quorum,
             self.compute_limit_increase(measured_rate),
             self.compute_limit_increase(rate),
         )
@@ -217,7 +222,7 @@ class Tally:
         """
         expected_count = sum((count for count, _ in peer_counts), self.estimate_updates(lossless_count))
         lost_count = max(lossless_count + sum(count for _, count in peer_counts) - expected_count, 0.0)
-        return expected_count + min(math.sqrt(lost_count), lost_count) >= self.state.spec.quorum - 1e-9
+        return expected_count + min(math.sqrt(lost_count), lost_count) >= self.state.quorum - 1e-9
 
     def is_round_lost(self) -> bool:
         """Return whether the whole fleet has been counted, and cannot reach the quorum."""
@@ -244,7 +249,7 @@ class Tally:
         # In the last third of the round no further job may follow, so the margin for losses grows.
         margin = max(state.floor_start_s / max(state.limit_at_s - now_s, 1e-9), 1)
         uncovered_count = margin * self.missing_update_count - DEFAULT_SUCCESS_RATE * pending_count
-        return (uncovered_count - (1 - urgencies) * state.spec.quorum) * (not self.is_round_lost())
+        return (uncovered_count - (1 - urgencies) * state.quorum) * (not self.is_round_lost())
 
     def compute_last_resort_quota(self) -> float:
         """Return this partition's part of the updates that are lacking if every other sensor gets a job."""
@@ -256,12 +261,25 @@ class Tally:
             or self.is_round_lost()
         ):
             return 0.0
-        lacking_count = self.state.spec.quorum - self.healthy_update_count
+        lacking_count = self.state.quorum - self.healthy_update_count
         lacking_count -= sum(peer.healthy_update_count for peer in peers)
         if lacking_count < 0.5:  # Updates are whole, so the round is expected to publish.
             lacking_count = min(lacking_count, 0.0)
         total_count = self.last_resort_count + sum(peer.last_resort_count for peer in peers)
         return lacking_count * self.last_resort_count / total_count
+
+    def _count_demand(self) -> Demand:
+        """Set which models get further jobs. The other counts then cover those models together."""
+        state, candidates = self.state, self.candidates
+        job_counts = self.get_schedule(np.ones(candidates.known_count, bool)).job_counts
+        demand = Demand(state, self.progress, candidates, job_counts, self.peers, self.now_s)
+        state.quorum = demand.quorum
+        state.failing_bits = demand.failing_bits
+        state.served_bits = demand.served_bits
+        if state.served_bits != state.due_bits:
+            self.candidates = Candidates(state, self.progress, self.peers, self.now_s)
+            self._schedules.clear()
+        return demand
 
     def _measure_success_rate(self, farms: Indexes) -> float:
         """Return the rate that decides whether the quorum is within reach. No single farm can lower it."""

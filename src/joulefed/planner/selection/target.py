@@ -9,6 +9,7 @@ import math
 
 import numpy as np
 
+from joulefed.planner.models import MARGIN_SIGMA_COUNT
 from joulefed.planner.selection.ranking import compute_tolerance
 from joulefed.planner.selection.tally import Tally
 from joulefed.planner.types import Floats
@@ -19,7 +20,6 @@ POINT_DTYPE = np.dtype([("index", "<u2"), ("count", "<f4")])
 # An encoded curve has these points, and those at the given offsets from the sender's target.
 COARSE_INDEXES = np.linspace(0, GRID_POINT_COUNT - 1, 32).astype(np.int64)
 FINE_OFFSETS = np.array([sign * step for step in (0, 1, 2, 3, 4, 6, 8, 11, 15, 20, 27) for sign in (-1, 1)])
-MARGIN_SIGMA_COUNT = 2.5
 ROUNDING_COUNT = 0.3  # Updates are whole, so an expectation this much lower usually reaches the quorum.
 PREDICTION_ERROR = 0.5  # The part of the tolerance that is kept for errors about missing sensors.
 # While energy is short or drains recur, a round may outlast the wake window by this fraction of it, or by
@@ -60,7 +60,7 @@ class Target:
 
         `assigned` is the part of it from the jobs so far, and `variance` is the variance of that part.
         """
-        state, quorum, progress, times_s = tally.state, tally.state.spec.quorum, tally.progress, grid.times_s
+        state, quorum, progress, times_s = tally.state, tally.state.quorum, tally.progress, grid.times_s
         # The margin is a large part of a small quorum, which a fleet that is short of energy cannot afford.
         sigma_count = min(MARGIN_SIGMA_COUNT, math.log10(quorum) if tally.is_energy_scarce else math.inf)
         loss_rate = 1 - min(progress.offload_rate, progress.local_rate)
@@ -86,7 +86,7 @@ class Target:
         end_index = grid.find_last_index(times_s[quorum_index] + tolerance_s)
         index = max(int(np.append((total >= quorum + margins - 1e-9)[:-1], True).argmax()), end_index)
         missing_count = float(quorum - committed[index])
-        margin_count = _compute_margin(missing_count, variances[index], loss_rate, sigma_count)
+        margin_count = compute_margin(missing_count, variances[index], loss_rate, sigma_count)
 
         # Partitions share what is missing in proportion to their candidates. The peers' curves are older, so
         # until a new job could have ended, each partition would see only the others' candidates.
@@ -105,13 +105,22 @@ class Target:
         earliest_index = min(int(total.searchsorted(quorum - margins[quorum_index])), quorum_index)
         self.earliest_quorum_at_s = float(times_s[earliest_index])
         self.earliest_end_at_s: float = min(self.earliest_quorum_at_s + tolerance_s, self.end_at_s)
+        self.share = float(share)  # This partition's, of the further jobs.
         self.quota = float(quota)  # Expected updates that this partition should add.
         self.margin_count = float(share * margin_count)  # The part of it that only covers chance losses.
         self.committed_count, self.variance = float(assigned[index]), max(float(variance[index]), 0.0)
         self.encoded_curve = encode_curve(curve, index) if curve[-1] or state.arrivals.arrived_count else b""
 
+    def postpone_times(self, end_at_s: float, limit_at_s: float) -> None:
+        """Make `self.end_at_s` and `self.limit_at_s` at least as late as the arguments."""
+        delay_s = max(end_at_s - self.end_at_s, 0.0)
+        self.end_at_s += delay_s
+        self.earliest_end_at_s += delay_s
+        self.earliest_quorum_at_s += delay_s
+        self.limit_at_s = max(self.limit_at_s, self.end_at_s, limit_at_s)
 
-def _compute_margin(missing_count: float, variance: float, loss_rate: float, sigma_count: float) -> float:
+
+def compute_margin(missing_count: float, variance: float, loss_rate: float, sigma_count: float) -> float:
     """Solve margin = sigma_count * sqrt(variance + loss_rate * max(missing_count + margin, 0))."""
     if missing_count + (margin := sigma_count * math.sqrt(variance)) <= 0:
         return margin

@@ -1,5 +1,6 @@
 """The measures of a run, computed from what the devices were sent and what they did."""
 
+import copy
 import math
 from collections import deque
 from dataclasses import dataclass
@@ -38,6 +39,7 @@ JOB_DTYPE = np.dtype(
         ("sensor", "<i8"),
         ("gateway", "<i8"),
         ("mode", "<i4"),  # Mode
+        ("model", "<i8"),  # Its id.
         ("outcome", "<i4"),  # Outcome
         ("capacity", "<i8"),  # The gateway's last declared capacity when the job was assigned.
         ("released_count", "<i8"),  # The gateway's offloads before it that hold no slot any more.
@@ -57,8 +59,8 @@ JobColumns = dict[str, NDArray[Any]]  # The fields of JOB_DTYPE, which are faste
 @dataclass(frozen=True)
 class RoundResult:
     round_index: int
-    quorum: int
-    publish_delay_s: float | None  # None if the round was abandoned.
+    quorum: int  # Of model 0; 0 if it was not due.
+    publish_delay_s: float | None  # None if every model was abandoned.
     round_delay_s: float | None
     message_energy_j: float  # Sensor energy that no job's `actual_j` includes: check-ins, polls, listening.
     committed_jobs: JobColumns  # In order of assignment. It includes those that no sensor received.
@@ -69,6 +71,9 @@ class RoundResult:
     first_reply_job_count: int = 0  # Jobs given in the reply to a sensor's first request.
     batch_count: int = 0
     batch_sender_count: int = 0  # Gateways that sent any.
+    batch_bytes: float = 0.0
+    # By id, for each model that was due: whether it published. Default: model 0, if the round did.
+    model_outcomes: dict[int, bool] | None = None
 
     @cached_property
     def job_columns(self) -> JobColumns:
@@ -101,6 +106,14 @@ class RoundMeasures(msgspec.Struct, frozen=True):
     first_reply_job_count: int
 
 
+class ModelMeasures(msgspec.Struct):
+    name: str
+    published_count: int = 0
+    abandoned_count: int = 0
+    applied_count: int = 0
+    farm_coverage: float = 0.0  # Of the farms that train it: those with an applied update in the run.
+
+
 class Measures(msgspec.Struct, frozen=True):
     """A value is None where it is undefined, such as a delay when no round was published."""
 
@@ -129,6 +142,7 @@ class Measures(msgspec.Struct, frozen=True):
     first_reply_job_fraction: float | None
     low_charge_energy_fraction: float | None
     shortened_life_count: int
+    models: list[ModelMeasures]
 
 
 def count_running_gateways(world: World, round_index: int) -> int:
@@ -180,6 +194,8 @@ class MeasureRecorder:
         self._totals = _Totals()
         self._has_run_job = np.zeros(len(world.all_sensors), dtype=np.bool_)
         self._cell_energy_j = np.zeros(len(world.cell_sensors))
+        self._models = [ModelMeasures(name) for name in world.scenario.model_names]
+        self._has_farm_applied = np.zeros((len(self._models), len(world.farms.ids)), np.bool_)
 
     def add_round(self, result: RoundResult) -> None:
         jobs, committed = result.job_columns, result.committed_jobs
@@ -215,6 +231,7 @@ class MeasureRecorder:
             )
         )
         self._add_totals(result)
+        self._add_model_totals(result, applied)
         self._has_run_job[sensors] |= jobs["actual_j"] > 0
         self._cell_energy_j = result.cell_energy_j
         self._recent_jobs.append(np.zeros((2, len(self._world.all_sensors))))
@@ -246,7 +263,7 @@ class MeasureRecorder:
             publish_delay_p50_s=compute_percentile(publish_delays_s, 50),
             publish_delay_p99_s=compute_percentile(publish_delays_s, 99),
             energy_per_update_j=_compute_ratio(sum(entry.energy_j for entry in rounds), applied_count),
-            lowered_quorum_count=sum(entry.quorum < quorum for entry in rounds),
+            lowered_quorum_count=sum(0 < entry.quorum < quorum for entry in rounds),
             assigned_count=sum(entry.assigned_count for entry in rounds),
             offload_count=sum(entry.offload_count for entry in rounds),
             applied_count=applied_count,
@@ -267,6 +284,7 @@ class MeasureRecorder:
             ),
             low_charge_energy_fraction=_compute_ratio(totals.low_charge_job_j, totals.job_j),
             shortened_life_count=self._count_shortened_lives(),
+            models=list(map(copy.copy, self._models)),
         )
 
     def _add_totals(self, result: RoundResult) -> None:
@@ -278,6 +296,23 @@ class MeasureRecorder:
         totals.first_reply_job_count += result.first_reply_job_count
         totals.job_j += float(jobs["actual_j"].sum())
         totals.low_charge_job_j += float(jobs["actual_j"].sum(where=jobs["charge"] < LOW_CHARGE))
+
+    def _add_model_totals(self, result: RoundResult, applied: Indexes) -> None:
+        world, jobs = self._world, result.job_columns
+        model_ids = jobs["model"][applied]
+        self._has_farm_applied[model_ids, world.sensors.farm[jobs["sensor"][applied]]] = True
+        outcomes = (
+            {0: result.publish_delay_s is not None}
+            if result.model_outcomes is None
+            else result.model_outcomes
+        )
+        for model_id, is_published in outcomes.items():
+            model = self._models[model_id]
+            model.published_count += is_published
+            model.abandoned_count += not is_published
+            model.applied_count += int(np.count_nonzero(model_ids == model_id))
+            farm_count = np.count_nonzero(world.model_bits[world.farms.first_gateway] >> model_id & 1)
+            model.farm_coverage = float(self._has_farm_applied[model_id].sum() / max(farm_count, 1))
 
     def _count_shortened_lives(self) -> int:
         world, columns, cells = self._world, self._world.sensors, self._world.cell_sensors

@@ -71,6 +71,12 @@ def format_measure(measures: Measures, key: str) -> str:
 
 def format_measure_rows(*runs: Measures) -> list[list[str]]:
     """Return one row per measure: its label, then its value in each of `runs`."""
-    return [
+    rows = [
         [label, *(format_measure(run, key) for run in runs)] for key, (label, _) in MEASURE_FORMATS.items()
     ]
+    if len(runs[0].models) > 1:
+        for models in zip(*(run.models for run in runs), strict=True):
+            rows.append(
+                [f"versions of {models[0].name}", *(f"{model.published_count:,}" for model in models)]
+            )
+    return rows

@@ -14,13 +14,14 @@ class TraceWriter:
     def __init__(self, world: World, file: TextIO) -> None:
         self._world = world
         self._writer = SpreadsheetWriter(
-            file, ("round_id", "sensor_id", "gateway_id", "mode", *ENERGY_COLUMNS, "outcome")
+            file, ("round_id", "sensor_id", "gateway_id", "mode", *ENERGY_COLUMNS, "outcome", "model")
         )
 
     def add_round(self, result: RoundResult) -> None:
         jobs, world = result.jobs, self._world
         mode_names = [mode.name.lower() for mode in Mode]
         outcome_names = [outcome.name.lower() for outcome in Outcome]
+        model_names = world.scenario.model_names
         self._writer.write_columns(
             [result.round_index] * len(jobs),
             [world.sensors.ids[sensor] for sensor in jobs["sensor"].tolist()],
@@ -28,4 +29,5 @@ class TraceWriter:
             [mode_names[mode] for mode in jobs["mode"].tolist()],
             *(jobs[name].round(7).tolist() for name in ENERGY_COLUMNS),
             [outcome_names[outcome] for outcome in jobs["outcome"].tolist()],
+            [model_names[model_id] for model_id in jobs["model"].tolist()],
         )

@@ -1,12 +1,14 @@
 """Transfer times between the gateways and the coordinator, in virtual time."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from joulefed.gateway.backhaul.meter import LARGE_BATCH_BYTES, MIN_LARGE_BATCH_COUNT
 from joulefed.learning.dithering import MIN_DENSE_VALUE_COUNT
 from joulefed.planner.types import Floats, Indexes
 from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S
-from joulefed.protocol.settings import DITHERED_BITS
+from joulefed.protocol.settings import DITHERED_BITS, ModelSettings
 from joulefed.simulation.world.model import World
 from joulefed.simulation.world.scenario import Scenario
 
@@ -34,12 +36,24 @@ class VirtualBackhaul:
         self.report_numbers = np.zeros(gateway_count, np.int64)
         self.request_count = 0  # In the current period.
         self.batch_counts = np.zeros(gateway_count, np.int64)  # In the current period.
+        self.batch_bytes = 0.0  # In the current period.
         self._large_batch_counts = np.zeros(gateway_count, np.int64)
         self.called_round_ids = np.zeros(gateway_count, np.int64)
         self._replica_free_s = 0.0  # Of each replica's incoming link.
         self._uplink_free_s = np.zeros(gateway_count)
         self._downlink_free_s = np.zeros(gateway_count)
-        self._batch_block_bytes, self._step_block_bytes = _estimate_block_sizes(scenario)
+        self._batch_block_bytes, self._step_block_bytes = _estimate_block_sizes(
+            scenario, scenario.model, scenario.slice_block_count
+        )
+        # By added model: the bytes of a batch and of a step.
+        models = [model.specification for model in scenario.added_model]
+        self._added_batch_bytes, self._added_step_bytes = np.reshape(
+            [
+                np.multiply(_estimate_block_sizes(scenario, model, count := model.layout.block_count), count)
+                for model in models
+            ],
+            (-1, 2),
+        ).T
 
     def send_requests(self, gateways: Indexes, byte_counts: Floats, now_s: float) -> Floats:
         """Return when a request of each distinct gateway, sent at `now_s`, reaches the coordinator.
@@ -50,9 +64,13 @@ class VirtualBackhaul:
         arrival_s = self._send_messages(self._uplink_free_s, gateways, byte_counts, now_s)
         return self._world.events.find_coordinator_time(arrival_s, self._world.scenario.coordinator.commit_s)
 
-    def send_batches(self, gateways: Indexes, byte_counts: Floats, now_s: float) -> Floats:
+    def send_batches(
+        self, gateways: Indexes, byte_counts: Floats, batch_counts: Indexes, now_s: float
+    ) -> Floats:
         """As `send_requests`, and through the replicas' links, which serve in the order of sending."""
-        self.batch_counts[gateways] += 1
+        self.batch_counts[gateways] += batch_counts
+        self.batch_bytes += float(byte_counts.sum())
+        self.request_count += int(batch_counts.sum()) - len(gateways)
         self._large_batch_counts[gateways] += byte_counts >= LARGE_BATCH_BYTES
         durations_s = byte_counts * (8 / self._world.scenario.coordinator.link_bps)
         received_s = max(self._replica_free_s, now_s) + durations_s.cumsum()
@@ -65,7 +83,10 @@ class VirtualBackhaul:
         return self._world.gateways.backhaul_bps * (self._large_batch_counts >= MIN_LARGE_BATCH_COUNT)
 
     def count_batch_bytes(self, member_counts: Indexes) -> Floats:
-        return self._batch_block_bytes * self.count_blocks(member_counts) + MEMBER_BYTES * member_counts
+        """Return an array of shape (model_count, len(member_counts))."""
+        sliced_bytes = self._batch_block_bytes * self.count_blocks(member_counts)
+        dense_bytes = self._added_batch_bytes[:, None] * np.ones(len(member_counts))
+        return np.vstack((sliced_bytes, dense_bytes)) + MEMBER_BYTES * member_counts
 
     def send_replies(self, gateways: Indexes, byte_counts: Indexes, committed_s: Floats) -> Floats:
         """Return when the replies that are committed at `committed_s` reach the distinct `gateways`."""
@@ -76,27 +97,33 @@ class VirtualBackhaul:
     def discard_messages(self) -> None:
         """Drop the check-ins, decisions and batches of the last round that are still queued."""
         self._uplink_free_s[:] = self._downlink_free_s[:] = self.request_count = 0
-        self.batch_counts[:] = 0
+        self.batch_counts[:] = self.batch_bytes = 0
 
-    def fetch_version(self, published_s: float, early_s: Floats) -> None:
-        """Set `model_ready_s` for a new version: a notification, a request, then the farm's blocks.
+    def fetch_version(self, published_s: float, early_s: Floats, model_ids: Sequence[int] = (0,)) -> None:
+        """Set `model_ready_s` for new versions of `model_ids`: a notification, a request, and the blocks.
 
         A gateway sends the request at its `early_s` if that is sooner, and the coordinator holds it.
         A gateway that is behind fetches the step after the earlier ones, or a full copy if that is faster.
         """
         world = self._world
         block_counts = self.count_blocks(world.farms.sensor_count[world.gateways.farm])
+        block_counts *= 0 in model_ids
+        step_bytes = self._step_block_bytes * block_counts
+        copy_bytes = world.scenario.block_bytes * block_counts
+        for model_id in filter(None, model_ids):
+            is_trained = world.model_bits >> model_id & 1
+            step_bytes += is_trained * self._added_step_bytes[model_id - 1]
+            copy_bytes += is_trained * 4.0 * world.scenario.added_model[model_id - 1].parameter_count
         gateways = np.arange(len(block_counts))
         requested_s = (early_s + self.latency_s).clip(published_s, published_s + 2 * self.latency_s)
         requested_s = np.maximum(requested_s, self._downlink_free_s)
         requested_s = world.events.find_coordinator_time(requested_s)
         coordinator = world.scenario.coordinator
-        step_bytes = self._step_block_bytes * block_counts
         durations_s = step_bytes * 8 / (coordinator.replica_count * coordinator.link_bps)
         requested_s = np.maximum(requested_s, published_s + durations_s.cumsum() - durations_s)
         self.request_count += int(world.events.gateway_power.get_values(gateways, published_s).sum())
         step_s = self._send_messages(self.model_ready_s - self.latency_s, gateways, step_bytes, requested_s)
-        copy_s = self._send_messages(requested_s, gateways, world.scenario.block_bytes * block_counts, 0.0)
+        copy_s = self._send_messages(requested_s, gateways, copy_bytes, 0.0)
         self.model_ready_s = np.minimum(step_s, copy_s)  # The ended round's jobs keep the old array.
 
     def count_blocks(self, slice_counts: Indexes) -> Floats:
@@ -118,10 +145,12 @@ class VirtualBackhaul:
         return sent_s + self.latency_s[gateways]
 
 
-def _estimate_block_sizes(scenario: Scenario) -> tuple[float, float]:
+def _estimate_block_sizes(
+    scenario: Scenario, model: ModelSettings, slice_block_count: int
+) -> tuple[float, float]:
     """Return the bytes per block of a batch and of a step."""
-    model, settings = scenario.model, scenario.build_round_settings()
-    is_dense = scenario.slice_block_count == model.layout.block_count
+    settings = scenario.build_round_settings()
+    is_dense = slice_block_count == model.layout.block_count
     if (
         is_dense
         and model.parameter_count >= MIN_DENSE_VALUE_COUNT

@@ -5,19 +5,47 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
-from joulefed.coordinator.log.records import Control, Counts, Head, LogPosition, RoundEntry, View
+from joulefed.coordinator.log.catalog import ModelEntry, ModelState, ModelUse
+from joulefed.coordinator.log.records import Control, Head, RoundEntry, View
 from joulefed.coordinator.state import rounds
+from joulefed.planner.models import is_round_complete
 from joulefed.planner.types import Floats, Indexes, Records
-from joulefed.protocol.settings import RoundSettings
+from joulefed.protocol.models import MAX_MODEL_COUNT
+from joulefed.protocol.outcomes import PolicyName
 from joulefed.simulation.virtual.check_ins import Repair
 from joulefed.simulation.virtual.hand_overs import Offers
 from joulefed.simulation.virtual.partition import VirtualPartition
 from joulefed.simulation.virtual.queues import DueQueue
 from joulefed.simulation.virtual.report_forwarder import ReportBatch
 from joulefed.simulation.world.model import World
+from joulefed.simulation.world.scenario import Scenario
 from joulefed.storage.refs import BlobKind, BlobRef
 
 _NO_BLOB = BlobRef(0, BlobKind.MODEL, 0, "")
+FORECAST_INTERVAL_S = (
+    2.0  # How often a round that has some of its quorums checks whether to wait for the rest.
+)
+
+
+def build_control(scenario: Scenario, policy: PolicyName | None) -> Control:
+    settings = scenario.list_model_settings(policy)
+    added_models = tuple(
+        ModelEntry(
+            model_id=model_id,
+            name=model.name,
+            specification=model.specification,
+            settings=settings[model_id],
+            use=ModelUse(trial=model.trial),
+        )
+        for model_id, model in enumerate(scenario.added_model, 1)
+    )
+    return Control(
+        partition_count=1,
+        model=scenario.model,
+        settings=settings[0],
+        is_paused=False,
+        added_models=added_models,
+    )
 
 
 class SensorRegistry:
@@ -47,11 +75,12 @@ class VirtualRound:
         planner: VirtualPartition,
         registry: SensorRegistry,
         index: int,
-        settings: RoundSettings,
+        control: Control,
         world: World,
         previous: "VirtualRound | None",
     ) -> None:
         scenario = world.scenario
+        settings = control.settings
         self._events = world.events
         self._planner = planner
         self._registry = registry
@@ -59,29 +88,45 @@ class VirtualRound:
         self._updates = DueQueue()
         self.opened_s = index * settings.period_s
         ended = replace(rounds.build_initial_round(settings, _NO_BLOB, _NO_BLOB, 0.0), round_id=index)
+        self._trained_at_s: dict[int, float] = dict.fromkeys(control.models, -math.inf)
         if previous:
             ended = replace(
                 ended, cohort=previous.entry.cohort, closed_at_s=previous.closed_s - previous.opened_s
             )
-        control = Control(partition_count=1, model=scenario.model, settings=settings, is_paused=False)
+            self._trained_at_s = previous._trained_at_s | dict.fromkeys(
+                previous.published_ids, previous.opened_s
+            )
+        states = (
+            ModelState(model_id=key, version=0, blob=_NO_BLOB, settings=settings, trained_at_s=trained_at_s)
+            for key, trained_at_s in self._trained_at_s.items()
+        )
+        ended = ended.replace_models(*states)
         heads = [Head(forecast=planner.get_partition_forecast(self.opened_s))]
         view = View(revisions={}, round=ended, control=control, heads=heads)
         self.entry: RoundEntry = rounds.open_round(view, self.opened_s, 0.0)
-        self._view = replace(view, round=self.entry)
+        self.spec = self.entry.build_spec()
+        self._models = self.spec.list_models()
         self._close_by_s = self.entry.close_by_s
         self.closed_s: float = math.inf
         self.published_s: float | None = None
         self.has_ended = False
         self.is_accepted = np.zeros(len(registry.planner_indexes), dtype=np.bool_)  # By sensor.
-        self._accepted_count = 0
-        planner.open_round(self.entry.build_spec())
+        self.published_ids: list[int] = []
+        self._update_models = np.zeros(len(registry.planner_indexes), np.int64)  # By sensor.
+        self._accepted_counts = np.zeros(MAX_MODEL_COUNT, np.int64)
+        self._check_at_s = math.inf
+        planner.open_round(self.spec)
 
-    def receive_updates(self, sensors: Indexes, arrival_s: Floats) -> None:
+    def get_model_outcomes(self) -> dict[int, bool]:
+        return {model.model_id: model.model_id in self.published_ids for model in self._models}
+
+    def receive_updates(self, sensors: Indexes, models: Indexes, arrival_s: Floats) -> None:
+        self._update_models[sensors] = models
         self._updates.push_events(sensors, arrival_s + self._latencies.commit_s)
 
     def get_next_time(self) -> float:
         if self.closed_s == math.inf:
-            return min(self._updates.next_due_s, self._close_by_s)
+            return min(self._updates.next_due_s, self._close_by_s, self._check_at_s)
         return math.inf if self.has_ended else self._find_end_time()
 
     def advance_time(self, now_s: float, is_period_over: bool) -> None:
@@ -91,7 +136,8 @@ class VirtualRound:
         ended_s = self._find_end_time()
         if not self.has_ended and (ended_s <= now_s or is_period_over):
             self.has_ended = True
-            if rounds.has_quorum(self._view):
+            self.published_ids = self._list_complete_models()
+            if self.published_ids:
                 self.published_s = min(ended_s, now_s)
             self._planner.end_round(self.published_s is not None, self.closed_s)
 
@@ -132,17 +178,41 @@ class VirtualRound:
         publish_s = self._latencies.publish_s
         return float(self._events.find_coordinator_time(self.closed_s, publish_s)) + publish_s
 
+    def _list_complete_models(self) -> list[int]:
+        return [
+            model.model_id for model in self._models if self._accepted_counts[model.index] >= model.quorum
+        ]
+
     def _commit_results(self, now_s: float) -> None:
+        """Commit the updates until `now_s`, or until the first time at which the round is complete."""
         if self._updates.next_due_s <= now_s:
             sensors, committed_s = self._updates.pop_due(now_s)
-            if len(sensors) >= (missing_count := self.entry.quorum - self._accepted_count):
-                now_s = float(np.sort(committed_s)[missing_count - 1])
-                sensors = sensors[committed_s <= now_s]
-            self.is_accepted[sensors] = True
-            self._accepted_count += len(sensors)
-            if len(sensors) >= missing_count:  # No lower count changes what the round does.
-                counts = Counts(update_count=self._accepted_count)
-                self._view.heads[0] = Head(position=LogPosition(round_id=self.entry.round_id, counts=counts))
-            self._planner.record_updates(self._registry.planner_indexes[sensors], now_s)
-        if rounds.is_closing_due(self._view, now_s):
+            models = self._update_models[sensors]
+            quorum_times_s = [now_s]
+            for model in self._models:
+                times_s = committed_s[models == model.index]
+                if 0 < (missing_count := model.quorum - self._accepted_counts[model.index]) <= len(times_s):
+                    quorum_times_s.append(float(np.sort(times_s)[missing_count - 1]))
+            start_s = -math.inf
+            for end_s in sorted(set(quorum_times_s)):
+                self._record_updates(sensors[(start_s < committed_s) & (committed_s <= end_s)], end_s)
+                if self._is_complete(end_s):
+                    self.closed_s = end_s
+                    return
+                start_s = end_s
+        if now_s >= self._close_by_s or (now_s >= self._check_at_s and self._is_complete(now_s)):
             self.closed_s = now_s
+
+    def _record_updates(self, sensors: Indexes, now_s: float) -> None:
+        models = self._update_models[sensors]
+        self.is_accepted[sensors] = True
+        self._accepted_counts += np.bincount(models, minlength=MAX_MODEL_COUNT)
+        self._planner.record_updates(self._registry.planner_indexes[sensors], now_s, models)
+
+    def _is_complete(self, now_s: float) -> bool:
+        forecasts = []
+        if 0 < len(self._list_complete_models()) < len(self._models):
+            forecasts = self._planner.list_forecasts(now_s)
+            self._check_at_s = now_s + FORECAST_INTERVAL_S
+        counts = [self._accepted_counts.item(model.index) for model in self._models]
+        return is_round_complete(self.spec.round_id, self._models, counts, forecasts)

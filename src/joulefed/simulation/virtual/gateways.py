@@ -35,6 +35,7 @@ class VirtualGateways:
         self._finished = BatchQueue(intervals)
         self.outboxes = Outboxes(world, backhaul, forwarder.holders.queues, round_.entry.close_by_s)
         self.job_gateways: Indexes = np.zeros(sensor_count, dtype=np.int64)  # By sensor.
+        self.job_models = forwarder.holders.queues.models
         # By sensor: unless the gateway learns of the close before this time, it stores the update.
         self._irrevocable_s = np.full(sensor_count, np.inf)
         self._stored_count, self._sent_s = 0, 0.0
@@ -45,7 +46,7 @@ class VirtualGateways:
             return np.inf
         due_s = min(self._finished.next_due_s, self.outboxes.next_due_s)
         # A small batch that cannot complete the quorum may leave late.
-        if self._stored_count < self._round.entry.quorum and not self.outboxes.has_large_batches:
+        if self._stored_count < self._round.spec.quorum and not self.outboxes.has_large_batches:
             due_s = max(due_s, min(self.outboxes.first_hold_end_s, self._sent_s + HELD_BATCH_INTERVAL_S))
         return due_s
 
@@ -73,7 +74,8 @@ class VirtualGateways:
         """Queue uploads, sorted by gateway and time, for the cores. A job must end before `outage_s`."""
         self._forwarder.holders.queues.uploads.push_events(sensors, uploaded_s)
         gateways = self.job_gateways[sensors]
-        ready_s, job_s = np.maximum(uploaded_s, self.model_ready_s[gateways]), self._job_s[gateways]
+        ready_s = np.maximum(uploaded_s, self.model_ready_s[gateways])
+        job_s = self._job_s[gateways] * self._world.job_cpu_scales[self.job_models[sensors]]
         start_s = self.reserve_time(self._cores, gateways, ready_s, job_s, outage_s)
         finish_s = start_s + job_s
         is_finished = finish_s < outage_s
@@ -107,4 +109,5 @@ class VirtualGateways:
         elif self.outboxes.has_large_batches:  # Jobs may have been booked or lost.
             self.outboxes.update_due_times()
         if self.outboxes.next_due_s <= now_s:
-            self._round.receive_updates(*self.outboxes.send_batches(now_s))
+            sensors, arrival_s = self.outboxes.send_batches(now_s)
+            self._round.receive_updates(sensors, self.job_models[sensors], arrival_s)

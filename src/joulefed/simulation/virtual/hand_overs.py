@@ -65,18 +65,25 @@ class BookedQueues:
         self.uploads, self.lost_uploads = DueQueue(), DueQueue()  # By the time that the gateway knows.
         self._booked_gateways = np.full(len(world.all_sensors), len(columns.ids))  # By sensor.
         self.finish_s = np.full(len(world.all_sensors), np.inf)  # Predicted, of each booked offload.
+        self.models = np.zeros(len(world.all_sensors), np.int64)  # By sensor: that of its job or offer.
         self._offload_counts = np.zeros(len(columns.ids), np.int64)
         self._channel_free_s = np.full(len(columns.ids), -np.inf)
         self._core_counts = np.minimum(columns.core_count, world.farms.sensor_count[columns.farm]).clip(1)
         self._first_cores = self._core_counts.cumsum() - self._core_counts
         self._cores_free_s = np.full(self._core_counts.sum(), -np.inf)
 
+    def get_job_cpu_times(self, sensors: Indexes, gateways: Indexes) -> Floats:
+        world = self._world
+        cpu_s: Floats = world.gateways.job_cpu_s[gateways] * world.job_cpu_scales[self.models[sensors]]
+        return cpu_s
+
     def book_jobs(self, jobs: Bookings) -> Floats:
         """Book the jobs that fit. Return the channel's backlog before each of them, or else infinity."""
         ranks = np.arange(len(jobs.gateways)) - find_group_starts(jobs.gateways)
         order = order_integers(ranks)
         jobs = Bookings._make(column[order] for column in jobs)
-        cpu_s = jobs.success_rates * self._world.gateways.job_cpu_s[jobs.gateways]
+        job_cpu_s = self.get_job_cpu_times(jobs.sensors, jobs.gateways)
+        cpu_s = jobs.success_rates * job_cpu_s
         capacities = self._world.get_capacity(jobs.gateways, jobs.asked_s)
         capacities[~jobs.is_offload] = len(self._booked_gateways) + 1
         backlogs_s, is_booked, end = np.empty(len(order)), np.empty(len(order), np.bool_), 0
@@ -90,7 +97,7 @@ class BookedQueues:
             fits = (backlog_s <= jobs.max_backlog_s[rows]) & (core_free_s <= jobs.core_free_by_s[rows])
             is_booked[rows] = fits = fits & (offload_counts < capacities[rows])
             sent_s, takes_core = now_s + backlog_s + jobs.airtime_s[rows], fits & jobs.is_offload[rows]
-            finish_s = np.maximum(sent_s, core_free_s) + self._world.gateways.job_cpu_s[gateways]
+            finish_s = np.maximum(sent_s, core_free_s) + job_cpu_s[rows]
             self.finish_s[jobs.sensors[rows][takes_core]] = finish_s[takes_core]
             np.putmask(channel_free_s, fits, sent_s)
             np.putmask(core_free_s, takes_core, np.maximum(sent_s, core_free_s) + cpu_s[rows])
@@ -104,7 +111,7 @@ class BookedQueues:
     def expect_jobs(self, sensors: Indexes, gateways: Indexes, decided_s: Floats) -> None:
         """Record the offloads of decisions, which are booked only at their polls."""
         self._booked_gateways[sensors] = gateways
-        self.finish_s[sensors] = decided_s + self._world.gateways.job_cpu_s[gateways]
+        self.finish_s[sensors] = decided_s + self.get_job_cpu_times(sensors, gateways)
 
     def find_awaited_jobs(self, end_s: Floats) -> tuple[Indexes, Indexes]:
         """Return the booked offloads that should end by `end_s`, and their gateways."""
@@ -117,8 +124,9 @@ class BookedQueues:
         """Replace the expected CPU time of the offloads whose uploads have ended with the real one."""
         for queue, result in ((self.uploads, 1.0), (self.lost_uploads, 0.0)):
             if queue.next_due_s <= now_s:
-                gateways = self._booked_gateways[queue.pop_due(now_s)[0]]
-                counts = np.bincount(gateways, minlength=len(success_rates) + 1)[:-1]
+                sensors = queue.pop_due(now_s)[0]
+                scales = self._world.job_cpu_scales[self.models[sensors]]
+                counts = np.bincount(self._booked_gateways[sensors], scales, len(success_rates) + 1)[:-1]
                 shifts_s = counts * (result - success_rates) * self._world.gateways.job_cpu_s
                 self._cores_free_s += (shifts_s / self._core_counts).repeat(self._core_counts)
 
@@ -159,6 +167,7 @@ class OfferHolders:
         sensors, holders = offers.rows["sensor"].copy(), offers.rows["holder"].copy()
         new = ((self.held_from_s[sensors] == np.inf) | (self.gateways[sensors] != holders)).nonzero()[0]
         overwrite_records(self._offers, sensors, offers.rows)
+        self.queues.models[sensors] = offers.rows["model"]
         self.held_from_s[sensors[new]] = self.received_s[holders[new]]
         has_changed = offers.boot_counts != self._reports.boot_count[sensors]
         has_changed |= self._reports.energy_j[sensors] < offers.min_energy_j
@@ -184,7 +193,7 @@ class OfferHolders:
 
     def build_hand_overs(self, sensors: Indexes) -> Records:
         offers = self._offers.take(sensors)
-        columns = {name: offers[name] for name in ("sensor", "mode", "gateway", "estimated_j")}
+        columns = {name: offers[name] for name in ("sensor", "mode", "gateway", "estimated_j", "model")}
         return build_records(HAND_OVER_DTYPE, len(sensors), wake_at_s=self._start_s[sensors], **columns)
 
     def get_fetch_times(self) -> Floats:
@@ -212,7 +221,9 @@ class OfferHolders:
         is_cheap = cost_j * offers["priority_scale"] <= terms["max_price_j"][term_rows]
 
         # The tests of `TimedTerms.admits_job`, solved for the state of the queues.
-        core_free_by_s = terms["finish_by_s"][term_rows] - world.gateways.job_cpu_s[gateways] * ~is_local
+        core_free_by_s = (
+            terms["finish_by_s"][term_rows] - self.queues.get_job_cpu_times(sensors, gateways) * ~is_local
+        )
         max_backlog_s = core_free_by_s - asked_s - airtime_s
         max_airtime_s = terms["max_airtime_s"][term_rows] / offers["priority_scale"]
         if len(rows := ((airtime_s > max_airtime_s) & ~is_local).nonzero()[0]):
@@ -236,7 +247,8 @@ class OfferHolders:
 
         self.held_from_s[sensors], self._released_s[sensors] = np.inf, -np.inf
         rows = (backlog_s < np.inf).nonzero()[0]
-        jobs = Jobs._make(column[rows] for column in (sensors, offers["gateway"], is_local, cost_j, budget_j))
+        job_columns = (sensors, offers["gateway"], is_local, cost_j, budget_j, offers["model"])
+        jobs = Jobs._make(column[rows] for column in job_columns)
         wait_s = np.maximum((1 - REQUEST_LEAD_FRACTION) * backlog_s[rows] - REQUEST_LEAD_S, 0.0)
         self._start_s[jobs.sensors] = start_s = asked_s[rows] + wait_s * ~jobs.is_local
         self._released_s[jobs.sensors], self._offers["estimated_j"][jobs.sensors] = np.inf, jobs.estimated_j

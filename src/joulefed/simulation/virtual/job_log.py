@@ -19,11 +19,19 @@ class Jobs(NamedTuple):
     is_local: Mask
     estimated_j: Floats  # Of an offer: its limit.
     budget_j: Floats
+    models: Indexes
 
 
 def extract_jobs(rows: Records, cost_field: str) -> Jobs:
     is_local = rows["mode"] == Mode.LOCAL.value
-    return Jobs(rows["sensor"].copy(), rows["gateway"].copy(), is_local, rows[cost_field], rows["budget_j"])
+    return Jobs(
+        rows["sensor"].copy(),
+        rows["gateway"].copy(),
+        is_local,
+        rows[cost_field],
+        rows["budget_j"],
+        rows["model"].copy(),
+    )
 
 
 class JobLog:
@@ -38,7 +46,7 @@ class JobLog:
         self._has_slot = np.zeros(world.sensors.goodput_bps.shape, np.bool_)  # By sensor and link.
         self._released_counts = np.zeros(len(capacities), np.int64)
         none = world.all_sensors[:0]
-        self.add_jobs(Jobs(none, none, none > 0, np.empty(0), np.empty(0)))
+        self.add_jobs(Jobs(none, none, none > 0, np.empty(0), np.empty(0), none))
 
     def add_jobs(self, jobs: Jobs, *, is_offer: bool = False) -> None:
         """Each of `jobs` replaces its sensor's offer at the same gateway, and takes over its slot."""
@@ -54,6 +62,7 @@ class JobLog:
                 "sensor": sensors,
                 "gateway": gateways,
                 "mode": np.where(jobs.is_local, Mode.LOCAL.value, Mode.OFFLOAD.value),
+                "model": jobs.models,
                 "capacity": capacities,
                 "released_count": self._released_counts[gateways],
                 "ended_s": np.full(len(sensors), -np.inf if is_offer else np.inf),

@@ -49,7 +49,8 @@ class JobRunner:
         self._first_requests, self._later_requests, self._downloads = DueQueue(), DueQueue(), DueQueue()
         self._collected = DueQueue()  # The jobs that are not yet prepared.
         train_s = world.draw_training_times(round_index, UPLOAD_IDLE_TIMEOUT_S)
-        self.lookahead_s = float(min(world.gateways.job_cpu_s.min(), train_s.min(), UPLOAD_IDLE_TIMEOUT_S))
+        job_cpu_s = world.gateways.job_cpu_s.min() * world.job_cpu_scales.min()
+        self.lookahead_s = float(min(job_cpu_s, train_s.min(), UPLOAD_IDLE_TIMEOUT_S))
         sensor_count = len(world.all_sensors)
         self._is_local = np.zeros(sensor_count, dtype=np.bool_)
         self._next_transfer = np.zeros(sensor_count, dtype=np.int8)
@@ -71,6 +72,7 @@ class JobRunner:
         if is_foreign.any():
             raise ValueError(f"sensors {sensors[is_foreign]} were assigned gateways outside their farms")
         self._gateways.job_gateways[sensors] = gateways
+        self._gateways.job_models[sensors] = jobs.models
         self._is_local[sensors] = jobs.is_local
 
     def start_jobs(self, sensors: Indexes, collected_s: Floats, start_s: Floats) -> None:

@@ -17,7 +17,7 @@ from joulefed.simulation.world.model import World
 
 
 class Outboxes:
-    """A gateway sums all its waiting updates once one of them is due and it has a free request slot."""
+    """A gateway sums its waiting updates, by model, once one is due and it has a free request slot."""
 
     def __init__(
         self, world: World, backhaul: VirtualBackhaul, bookings: BookedQueues, close_s: float
@@ -29,7 +29,7 @@ class Outboxes:
         self._backhaul = backhaul
         self._interval_s = world.scenario.round.batch_interval_s
         member_counts = np.arange(world.farms.sensor_count.max() + 1)
-        self._batch_bytes = backhaul.count_batch_bytes(member_counts)  # By member count.
+        self._batch_bytes = backhaul.count_batch_bytes(member_counts)  # By model and member count.
         max_held_block_count = MAX_HELD_SLICE_COUNT * world.scenario.slice_block_count
         self._full_member_count = backhaul.count_blocks(member_counts).searchsorted(max_held_block_count)
         self._sensors = self._gateways = np.zeros(0, dtype=np.int64)  # Of the waiting updates.
@@ -75,8 +75,14 @@ class Outboxes:
         """Send the batches that are due. Return their sensors, and when each reaches the coordinator."""
         backhaul, is_due = self._backhaul, self._due_s <= now_s
         senders = is_due.nonzero()[0]
-        byte_counts = self._batch_bytes[np.bincount(self._gateways)[senders]]
-        arrival_s = backhaul.send_batches(senders, byte_counts, now_s)
+        model_count = len(self._batch_bytes)
+        cells = self._gateways * model_count + self._bookings.models[self._sensors]
+        member_counts = np.bincount(cells, minlength=len(is_due) * model_count).reshape(-1, model_count)[
+            senders
+        ]
+        has_batch = member_counts > 0
+        byte_counts = (self._batch_bytes[np.arange(model_count), member_counts] * has_batch).sum(axis=1)
+        arrival_s = backhaul.send_batches(senders, byte_counts, has_batch.sum(axis=1), now_s)
         next_s = np.maximum(now_s, self._hold_until_s[senders]) + self._gap_s[senders]
         self._not_before_s[senders] = np.minimum(next_s, (now_s + self._close_s) / 2)
         answered_s = arrival_s + backhaul.acknowledgement_delay_s[senders]

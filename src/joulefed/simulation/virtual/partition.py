@@ -48,8 +48,8 @@ class VirtualPartition:
         self.ledger.record_plan(plan, now_s)
         return plan
 
-    def record_updates(self, sensors: Indexes, now_s: float) -> None:
-        self.ledger.record_updates(sensors, now_s)
+    def record_updates(self, sensors: Indexes, now_s: float, model_indexes: Indexes | None = None) -> None:
+        self.ledger.record_updates(sensors, now_s, model_indexes=model_indexes)
 
     def record_lost_jobs(self, sensors: Indexes, now_s: float) -> None:
         self.ledger.record_lost_jobs(sensors, now_s)
@@ -60,3 +60,7 @@ class VirtualPartition:
 
     def get_partition_forecast(self, now_s: float) -> PartitionForecast:
         return self.selector.get_partition_forecast(now_s)
+
+    def list_forecasts(self, now_s: float) -> list[PartitionForecast]:
+        """Return the forecast of each of the cluster's partitions."""
+        return [self.get_partition_forecast(now_s)]

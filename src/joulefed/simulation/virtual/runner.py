@@ -7,7 +7,7 @@ from joulefed.protocol.outcomes import PolicyName
 from joulefed.simulation.reporting.measures import JobColumns, Outcome, RoundResult, compute_round_delay
 from joulefed.simulation.virtual.backhaul import VirtualBackhaul
 from joulefed.simulation.virtual.check_ins import CheckInRelay
-from joulefed.simulation.virtual.coordinator import SensorRegistry, VirtualRound
+from joulefed.simulation.virtual.coordinator import SensorRegistry, VirtualRound, build_control
 from joulefed.simulation.virtual.energy_meter import EnergyMeter
 from joulefed.simulation.virtual.gateways import VirtualGateways
 from joulefed.simulation.virtual.job_log import JobLog, Jobs, extract_jobs
@@ -33,6 +33,7 @@ class Simulation:
     ) -> None:
         self.world = world
         self.settings = world.scenario.build_round_settings(policy)
+        self.control = build_control(world.scenario, policy)
         self.planner = planner or VirtualPartition(seed=world.scenario.seed)
         self.ledger = EnergyLedger(world)
         self.backhaul = VirtualBackhaul(world)
@@ -41,6 +42,9 @@ class Simulation:
         self.newest_round: VirtualRound | None = None
         self.gateway_profiles = world.build_gateway_profiles(0.0)
         self.planner.declare_gateways(self.gateway_profiles.copy())
+        if world.scenario.added_model:
+            self.planner.ledger.model_bits = world.model_bits
+            self.planner.ledger.model_job_cpu_s = world.gateways.job_cpu_s[:, None] * world.job_cpu_scales
         self.registry = SensorRegistry(world.build_sensor_profiles())
         if planner:  # An injected planner gets the whole fleet at once, so that its indexes are the world's.
             self.registry.declare_sensors(planner, world.all_sensors)
@@ -81,7 +85,7 @@ class RoundRunner:
             simulation.planner,
             simulation.registry,
             round_index,
-            simulation.settings,
+            simulation.control,
             world,
             simulation.newest_round,
         )
@@ -162,6 +166,8 @@ class RoundRunner:
             first_reply_job_count=self._check_ins.first_reply_job_count,
             batch_count=int(simulation.backhaul.batch_counts.sum()),
             batch_sender_count=int(np.count_nonzero(simulation.backhaul.batch_counts)),
+            batch_bytes=simulation.backhaul.batch_bytes,
+            model_outcomes=round_.get_model_outcomes(),
         )
 
     def _find_next_batch_time(self, now_s: float, sensors_due_s: float) -> float:
@@ -214,8 +220,9 @@ class RoundRunner:
         outcomes[(outcomes == Outcome.CANCELLED) & is_interrupted] = Outcome.DROPOUT
         outcomes[self._sender.has_browned_out] = Outcome.BROWNOUT
         outcomes[self._gateways.find_stored_updates()] = Outcome.LATE
-        is_abandoned = self._round.published_s is None
-        outcomes[self._round.is_accepted] = Outcome.ABANDONED if is_abandoned else Outcome.APPLIED
+        accepted = self._round.is_accepted.nonzero()[0]
+        is_applied = np.isin(self._gateways.job_models[accepted], self._round.published_ids)
+        outcomes[accepted] = np.where(is_applied, Outcome.APPLIED, Outcome.ABANDONED)
         self._simulation.ledger.last_job_round_id[np.isfinite(ended_s)] = self._simulation.round_index + 1
         return self._job_log.finish_jobs(
             {
@@ -233,5 +240,5 @@ class RoundRunner:
         """Have the gateways fetch the new version, and return the round delay."""
         backhaul = self._simulation.backhaul
         early_s = np.minimum(self._forwarder.get_fetch_times(), self._gateways.outboxes.get_fetch_times())
-        backhaul.fetch_version(published_s, early_s)
+        backhaul.fetch_version(published_s, early_s, self._round.published_ids)
         return compute_round_delay(self._world, self._round.opened_s, published_s, backhaul.model_ready_s)

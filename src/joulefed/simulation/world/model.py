@@ -16,6 +16,7 @@ from joulefed.planner.ledger.batteries import BatteryKind, compute_elapsed_life
 from joulefed.planner.types import GATEWAY_DTYPE, REPORT_DTYPE, SENSOR_DTYPE, Floats, Indexes, Mask, Records
 from joulefed.protocol.cohorts import compute_farm_position
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
+from joulefed.protocol.models import MAX_MODEL_COUNT
 from joulefed.simulation.weather import load_weather
 from joulefed.simulation.world.devices import Devices, draw_devices
 from joulefed.simulation.world.events import EventSchedule
@@ -279,6 +280,36 @@ class World:
     def farm_positions(self) -> Floats:
         return np.array([compute_farm_position(farm_id) for farm_id in self.farms.ids])
 
+    @cached_property
+    def model_bits(self) -> Indexes:
+        """By gateway: the models that its farm trains."""
+        bits: Indexes = np.ones(len(self.farms.ids), np.int64)
+        for model_id, model in enumerate(self.scenario.added_model, 1):
+            trial = model.trial
+            bits[[trial is None or trial.includes_farm(farm_id) for farm_id in self.farms.ids]] |= (
+                1 << model_id
+            )
+        return bits[self.gateways.farm]
+
+    @cached_property
+    def excluded_model_bits(self) -> Indexes:
+        """By sensor: the models for which it has no labels."""
+        bits = np.zeros(len(self.all_sensors), np.int64)
+        for model_id, model in enumerate(self.scenario.added_model, 1):
+            bits[self._sampler.draw_mask(f"no_labels/{model.name}", 1 - model.label_fraction)] |= (
+                1 << model_id
+            )
+        return bits
+
+    @cached_property
+    def job_cpu_scales(self) -> Floats:
+        """By model index: the factor on a gateway's `job_cpu_s`."""
+        scales = np.ones(MAX_MODEL_COUNT)
+        scales[1 : len(self.scenario.model_names)] = [
+            model.job_cpu_scale for model in self.scenario.added_model
+        ]
+        return scales
+
     def build_gateway_profiles(self, time_s: float) -> Records:
         """Return what every gateway declares at `time_s`, as GATEWAY_DTYPE."""
         profiles = np.zeros(len(self.gateways.ids), dtype=GATEWAY_DTYPE)
@@ -299,6 +330,8 @@ class World:
             1,
             BatteryKind.ORDINARY.value,
         )
+        if self.scenario.added_model:
+            reports["excluded_model_bits"] = self.excluded_model_bits[sensors]
         if len(self.cell_sensors):
             cells = sensors[rows := (columns.service_life_s[sensors] > 0).nonzero()[0]]
             end_s = columns.installed_s[cells] + columns.service_life_s[cells]

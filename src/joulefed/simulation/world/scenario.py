@@ -8,8 +8,15 @@ from msgspec import Meta
 
 from joulefed.protocol.fields import MAX_QUANTITY, Count, NonNegative, Positive, PositiveCount
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
+from joulefed.protocol.models import DEFAULT_MODEL_NAME, MAX_MODEL_COUNT, ModelName, Trial
 from joulefed.protocol.outcomes import PolicyName
-from joulefed.protocol.settings import ModelSettings, PrecisionBits, RoundSettings, Settings
+from joulefed.protocol.settings import (
+    MAX_PARAMETER_COUNT,
+    ModelSettings,
+    PrecisionBits,
+    RoundSettings,
+    Settings,
+)
 
 MAX_SENSOR_COUNT = 4_000_000
 MAX_LINK_COUNT = 16_000_000
@@ -23,6 +30,7 @@ Probability = Annotated[float, Meta(ge=0, le=1)]
 Signed = Annotated[float, Meta(ge=-MAX_QUANTITY, le=MAX_QUANTITY)]
 Interval = Annotated[float, Meta(ge=1, le=MAX_QUANTITY)]
 CoreCount = Annotated[int, Meta(ge=1, le=100_000)]
+Priority = Annotated[int, Meta(ge=-100, le=100)]
 NumberT = TypeVar("NumberT", bound=float)
 # Not `tuple[T, T]`: in a union with a constrained number, that crashes msgspec 0.23 in garbage collection.
 Pair = Annotated[tuple[NumberT, ...], Meta(min_length=2, max_length=2)]
@@ -54,6 +62,31 @@ class RoundTable(Settings, frozen=True):
     batch_interval_s: Annotated[float, Meta(ge=0.01, le=3600)] = 0.25
     precision_bits: PrecisionBits = RoundSettings(quorum=1).precision_bits
     min_cohort_size: PositiveCount = RoundSettings(quorum=1).min_cohort_size
+    priority: Priority = 0
+    training_period_s: Annotated[float, Meta(ge=0.001, le=MAX_QUANTITY)] | None = None
+
+
+class AddedModel(Settings, frozen=True):
+    """A dense model besides `default`. Its model id is its position among them, counted from 1."""
+
+    name: ModelName
+    quorum: PositiveCount
+    min_quorum: PositiveCount | None = None
+    priority: Priority = 0
+    training_period_s: Annotated[float, Meta(ge=0.001, le=MAX_QUANTITY)] | None = None
+    parameter_count: Annotated[int, Meta(ge=1, le=MAX_PARAMETER_COUNT)] = 65536
+    job_cpu_scale: Annotated[float, Meta(ge=0.01, le=100)] = 1.0  # Multiplies `gateway.job_cpu_s`.
+    farm_fraction: Annotated[float, Meta(gt=0, le=1)] = 1.0  # Below 1, it is a trial on those farms.
+    label_fraction: Probability = 1.0  # Of the sensors: those with labels for it.
+
+    @property
+    def trial(self) -> Trial | None:
+        return Trial(fraction=self.farm_fraction) if self.farm_fraction < 1 else None
+
+    @property
+    def specification(self) -> ModelSettings:
+        block_size = ModelSettings().block_size
+        return ModelSettings(parameter_count=self.parameter_count + -self.parameter_count % block_size)
 
 
 class FleetTable(RangeTable, frozen=True):
@@ -176,6 +209,7 @@ class Scenario(Settings, frozen=True):
     sensor: SensorTable = SensorTable()
     link: LinkTable = msgspec.field(default_factory=LinkTable)
     model: ModelSettings = ModelSettings()
+    added_model: Annotated[tuple[AddedModel, ...], Meta(max_length=MAX_MODEL_COUNT - 1)] = ()
     coordinator: CoordinatorTable = CoordinatorTable()
     event: Annotated[tuple[Event, ...], Meta(max_length=MAX_EVENT_COUNT)] = ()
 
@@ -190,6 +224,10 @@ class Scenario(Settings, frozen=True):
         ):
             _check_at_most(f"{key} * fleet.gateways_per_farm", count * slot_count, "the limit", limit)
         _check_at_most("round.quorum", self.build_round_settings().quorum, count_key, sensor_count)
+        for name, settings in zip(self.model_names[1:], self.list_model_settings()[1:], strict=True):
+            _check_at_most(f"added_model {name!r}: quorum", settings.quorum, count_key, sensor_count)
+            if self.model_names.count(name) > 1:
+                raise ValueError(f"added_model.name={name!r} is the name of another model")
         _check_at_most("fleet.wake_window_s", self.fleet.wake_window_s, "round.period_s", self.round.period_s)
         _check_at_most(
             "sensor.report_age_s",
@@ -218,6 +256,11 @@ class Scenario(Settings, frozen=True):
         return len(self.fleet.farm_sizes) if self.fleet.farm_sizes else self.fleet.farm_count
 
     @property
+    def model_names(self) -> list[str]:
+        """By model id."""
+        return [DEFAULT_MODEL_NAME, *(model.name for model in self.added_model)]
+
+    @property
     def block_bytes(self) -> int:
         return 4 * self.model.block_size
 
@@ -233,6 +276,16 @@ class Scenario(Settings, frozen=True):
         if policy:
             values["policy"] = policy
         return RoundSettings(**values)
+
+    def list_model_settings(self, policy: PolicyName | None = None) -> list[RoundSettings]:
+        """Return the round settings of each model, by model id."""
+        settings = self.build_round_settings(policy)
+        names = ("quorum", "min_quorum", "priority", "training_period_s")
+        added = (
+            msgspec.structs.replace(settings, **{name: getattr(model, name) for name in names})
+            for model in self.added_model
+        )
+        return [settings, *added]
 
 
 def _check_at_most(key: str, value: float, limit_name: str, limit: float) -> None:

@@ -1,0 +1,237 @@
+"""The forecast's division of the candidates among the models (journal/several-models-plan.md).
+
+1. The target moves to when the model with the slowest eligible sensors has its updates too.
+2. Each model *chooses* its cheapest timely candidates, those with the fewest eligible sensors first.
+3. The chosen jobs are dealt out again, farm by farm, because a dense batch costs the same with one update as
+   with thirty. A model takes the farms that have not trained it for longest. A farm that would supply much of
+   a quorum is split among the models instead.
+
+The other candidates get the model of their farm, as spares. One that would pass the terms although no model
+needs it is *surplus*, and gets no offer.
+"""
+
+import math
+
+import numpy as np
+
+from joulefed.planner.arrays import hash_to_unit_interval, rank_within_groups
+from joulefed.planner.estimates.round_state import NO_MODEL, SURPLUS
+from joulefed.planner.models import MARGIN_SIGMA_COUNT
+from joulefed.planner.selection.demand import MAX_WHOLE_FARM_FRACTION, Demand
+from joulefed.planner.selection.ranking import FinishTimes
+from joulefed.planner.selection.tally import Tally
+from joulefed.planner.selection.target import ROUNDING_COUNT, Target, compute_margin
+from joulefed.planner.types import Floats, Indexes
+from joulefed.protocol.models import MAX_MODEL_COUNT
+
+# Models whose eligible sensors differ in number by less than this factor count as equally constrained.
+SUPPLY_STEP = 1.25
+
+
+class Allocation:
+    """Arrays are by candidate, or by model in the order of `demand.models`."""
+
+    def __init__(
+        self, tally: Tally, demand: Demand, times: FinishTimes, excess: Indexes, target: Target
+    ) -> None:
+        """The candidates in `excess` are beyond their farms' limits."""
+        self._state = tally.state
+        self._demand = demand
+        self._times = times
+        self._known_count = tally.candidates.known_count
+        self._options = options = tally.candidates.options
+        progress = tally.progress
+        weights = tally.candidates.probabilities.copy()
+        weights[excess] = 0.0
+        self._offload_bits = options.find_offload_bits()
+        offload_prices = options.select_home(options.offload_prices)
+        self._is_local = times.choose_modes(options.local_prices < offload_prices, target.earliest_end_at_s)
+        # Each has two rows: for a model that only offloads, and for the one that also trains locally.
+        self._finish_at_s = np.array(
+            (times.offload_at_s, np.where(self._is_local, times.local_at_s, times.offload_at_s))
+        )
+        self._prices = np.array(
+            (offload_prices, np.where(self._is_local, options.local_prices, offload_prices))
+        )
+        self._yields = weights * np.array(
+            (np.full(len(weights), progress.offload_rate), progress.estimate_yields(self._is_local))
+        )
+        self._is_eligible = [
+            (self._offload_bits & model.bit != 0) | (self._is_local & model.is_local)
+            for model in demand.models
+        ]
+
+        is_timely = progress.finish_at_s <= target.limit_at_s
+        self._committed_counts = np.array(
+            [
+                (progress.is_accepted + progress.yields * is_timely) @ (progress.models == model.index)
+                for model in demand.models
+            ]
+        )
+        quorums = np.array([model.quorum for model in demand.models])
+        missing_counts = quorums - demand.peer_counts - self._committed_counts
+        self._rate = rate = min(progress.offload_rate, progress.local_rate)
+        sigma_counts = np.full(len(quorums), MARGIN_SIGMA_COUNT)
+        if tally.is_energy_scarce:  # As in `Target`.
+            sigma_counts = np.minimum(sigma_counts, np.log10(quorums))
+        margins = list(
+            map(compute_margin, missing_counts, demand.variances, [1 - rate] * len(quorums), sigma_counts)
+        )
+        self._shares = demand.compute_shares(target.share)
+        self._needs = self._shares * missing_counts.clip(0) * demand.is_served
+        self._quotas = self._shares * (missing_counts + margins).clip(0) * demand.is_served
+        self._levels = [
+            math.floor(math.log(1 + float(weights @ is_eligible), SUPPLY_STEP))
+            for is_eligible in self._is_eligible
+        ]
+        # The local model has more options than its count of sensors shows.
+        self._order = sorted(
+            demand.is_served.nonzero()[0].tolist(),
+            key=lambda position: (self._levels[position], demand.models[position].is_local),
+        )
+
+    def find_end_times(self) -> tuple[float, float]:
+        """Return when this partition can have every model's updates: without their margins, and with them."""
+        end_at_s = np.full(2, -np.inf)
+        finish_at_s = np.full(len(self._is_local), np.inf)  # For any model so far.
+        joint_counts = np.array([-ROUNDING_COUNT, 0.0])
+        for position in self._order:
+            mode = int(self._demand.models[position].is_local)
+            own_at_s = np.where(self._is_eligible[position], self._finish_at_s[mode], np.inf)
+            finish_at_s = np.minimum(finish_at_s, own_at_s)
+            counts = np.array([self._needs[position], self._quotas[position]])
+            joint_counts += counts
+            for times_s, needed_counts in (
+                (own_at_s, counts - (ROUNDING_COUNT, 0)),
+                (finish_at_s, joint_counts),
+            ):
+                rows = ((times_s < np.inf) & (self._yields[mode] > 0)).nonzero()[0]
+                if len(rows):
+                    rows = rows[times_s[rows].argsort()]
+                    ranks = (
+                        self._yields[mode, rows].cumsum().searchsorted(needed_counts).clip(0, len(rows) - 1)
+                    )
+                    end_at_s = np.maximum(
+                        end_at_s, np.where(needed_counts > 0, times_s[rows[ranks]], -np.inf)
+                    )
+        return end_at_s[0], end_at_s[1]
+
+    def allocate_candidates(self, target: Target) -> tuple[FinishTimes, Floats]:
+        """Record each sensor's model. Return the allowed jobs' finish times, and each farm's price limit."""
+        state, demand, options = self._state, self._demand, self._options
+        chosen, max_prices = self._choose_candidates(target)
+        indexes = self._deal_candidates(chosen)
+        farm_prices = np.zeros(state.ledger.farms.row_count + 1)  # The last is for undeclared gateways.
+        for position in self._order:
+            is_eligible = np.bincount(options.farms[self._is_eligible[position]], None, len(farm_prices)) > 0
+            farm_prices[is_eligible] = np.maximum(farm_prices[is_eligible], max_prices[position])
+        # A farm without known candidates may get unknown ones.
+        farm_prices[np.bincount(options.farms, None, len(farm_prices)) == 0] = max_prices.max()
+
+        can_train = state.local_bits >> indexes.clip(0) & 1 != 0
+        times = FinishTimes(np.where(can_train, self._times.local_at_s, np.inf), self._times.offload_at_s)
+        is_surplus = np.zeros(len(indexes), bool)
+        for finish_at_s, prices in zip(times, (options.local_prices, self._prices[0]), strict=True):
+            is_surplus |= (finish_at_s <= target.limit_at_s) & (prices < farm_prices[options.farms])
+        is_surplus &= chosen < 0
+        indexes[is_surplus] = SURPLUS
+        state.sensors.model[options.sensors[: self._known_count]] = indexes[: self._known_count]
+        demand.shares, demand.quotas = self._shares, self._quotas
+        demand.committed_counts = self._committed_counts
+        target.quota = float(self._quotas.sum())
+        return FinishTimes(*np.where(is_surplus, np.inf, times)), farm_prices
+
+    def _choose_candidates(self, target: Target) -> tuple[Indexes, Floats]:
+        """Return the position of each candidate's model, or -1, and each model's price limit."""
+        models = self._demand.models
+        orders = []
+        for finish_at_s, prices, yields in zip(self._finish_at_s, self._prices, self._yields, strict=True):
+            rows = ((finish_at_s <= target.limit_at_s) & (yields > 0)).nonzero()[0]
+            lateness_s = finish_at_s[rows] - target.end_at_s
+            orders.append(rows[np.where(lateness_s <= 0, -1 / (prices[rows] + 1e-9), lateness_s).argsort()])
+        chosen = np.full(len(self._is_local), -1)
+        counts = np.zeros(len(models))
+        # If the candidates are too few, every model gets its quorum before any gets its whole margin.
+        needs = np.minimum(self._needs, self._quotas)
+        for limits in (self._rate * needs, needs, (needs + self._quotas) / 2, self._quotas):
+            for position in self._order:
+                mode = int(models[position].is_local)
+                rows = orders[mode]
+                rows = rows[self._is_eligible[position][rows] & (chosen[rows] < 0)]
+                rows = rows[: _count_prefix(self._yields[mode, rows], limits[position] - counts[position])]
+                chosen[rows] = position
+                counts[position] += self._yields[mode, rows].sum()
+        max_prices = np.zeros(len(models))
+        for position in self._order:
+            mode = int(models[position].is_local)
+            rows = (chosen == position).nonzero()[0]
+            is_short = counts[position] < self._quotas[position] - 1
+            is_short |= (self._finish_at_s[mode, rows] > target.end_at_s).any()
+            max_prices[position] = (
+                np.inf if is_short else self._prices[mode, rows].max(initial=0) * (1 + 1e-5)
+            )
+        return chosen, max_prices
+
+    def _deal_candidates(self, chosen: Indexes) -> Indexes:
+        """Return each candidate's model index. Every model keeps the expected updates that it has chosen."""
+        state, models, farms = self._state, self._demand.models, self._options.farms
+        is_chosen = chosen >= 0
+        modes = np.array([model.is_local for model in models], np.int64)[chosen]
+        yields = self._yields[modes, np.arange(len(chosen))] * is_chosen
+        counts = np.bincount(chosen + 1, yields, len(models) + 1)[1:]
+        is_trained_locally = is_chosen & (modes == 1) & self._is_local
+        farm_counts = np.bincount(farms, yields, state.ledger.farms.row_count).astype(np.float64)
+        # The position of each candidate among its farm's, evenly spread from 0 to 1.
+        groups = 2 * farms + is_chosen
+        ranks = rank_within_groups(groups, hash_to_unit_interval(self._options.sensors, state.salt + 9))
+        fractions = (ranks + hash_to_unit_interval(farms, state.salt + 10)) / np.bincount(groups)[groups]
+
+        indexes = np.full(len(chosen), NO_MODEL, np.int64)
+        is_split = np.zeros(len(farm_counts), bool)
+        order = sorted(self._order, key=lambda position: (self._levels[position], models[position].quorum))
+        for position in order:
+            model = models[position]
+            if model.is_local:
+                indexes[is_trained_locally] = model.index
+                counts[position] -= yields[is_trained_locally].sum()
+            rows = (self._is_eligible[position] & (indexes == NO_MODEL) & ~is_trained_locally).nonzero()[0]
+            is_large = farm_counts > MAX_WHOLE_FARM_FRACTION * model.quorum
+            is_split |= is_large
+            if position != order[-1]:
+                keys = self._rank_farms(model.index, farm_counts * ~is_large)[farms[rows]]
+                keys = np.where(is_large[farms[rows]], fractions[rows], keys)
+                rows = rows[keys.argsort(kind="stable")]
+                rows = rows[: _count_prefix(yields[rows], counts[position])]
+            indexes[rows] = model.index
+        for position in order:
+            indexes[self._is_eligible[position] & (indexes == NO_MODEL)] = models[position].index
+
+        votes = np.bincount(
+            farms * (MAX_MODEL_COUNT + 1) + indexes + 1,
+            yields + 1e-6,
+            len(farm_counts) * (MAX_MODEL_COUNT + 1),
+        ).reshape(len(farm_counts), -1)[:, 1:]
+        has_votes = votes.any(axis=1)
+        state.farms.model[has_votes] = np.where(is_split, NO_MODEL, votes.argmax(axis=1))[has_votes]
+        return indexes
+
+    def _rank_farms(self, index: int, farm_counts: Floats) -> Floats:
+        """Return, by farm, the fraction of `farm_counts` that model `index` takes before that farm."""
+        state = self._state
+        farms = np.arange(len(farm_counts))
+        keys = state.history.farms.served_round_numbers[:, index] + hash_to_unit_interval(
+            farms, state.salt + 11 + index
+        )
+        # A farm keeps its model within the round, since a second model would cost it another batch.
+        current = state.farms.model
+        keys += 2.0**32 * np.where(current == index, -1, current != NO_MODEL)
+        order = keys.argsort()
+        fractions = np.empty(len(farms))
+        counts = farm_counts[order] + 1e-6
+        fractions[order] = (counts.cumsum() - counts / 2) / counts.sum()
+        return fractions
+
+
+def _count_prefix(yields: Floats, count: float) -> int:
+    """Return how many of the first `yields` come closest to a sum of `count`."""
+    return int((yields.cumsum() - yields / 2).searchsorted(count)) if count > 0 else 0

@@ -1,0 +1,326 @@
+"""What each model of a round still needs, and the model of each new job (journal/several-models-plan.md).
+
+A sensor's offload costs it the same for every model. So one plan chooses the jobs of all models, for the sum
+of their quorums, and the counts here keep one model's surplus from hiding another's shortfall. A round that
+trains one model has no `Demand`.
+"""
+
+import math
+from collections.abc import Sequence
+from itertools import compress
+
+import numpy as np
+from msgspec.structs import replace
+
+from joulefed.planner import models as model_rules
+from joulefed.planner.arrays import hash_to_unit_interval
+from joulefed.planner.cohorts import SUPPLY_FACTOR
+from joulefed.planner.estimates.history import DEFAULT_ATTENDANCE, DEFAULT_SUCCESS_RATE, update_rate
+from joulefed.planner.estimates.progress import Progress
+from joulefed.planner.estimates.round_state import NO_MODEL, SURPLUS, RoundState
+from joulefed.planner.selection.candidates import Candidates
+from joulefed.planner.selection.options import Options
+from joulefed.planner.types import (
+    Floats,
+    Indexes,
+    Mask,
+    ModelForecast,
+    ModelQuota,
+    PartitionForecast,
+    Records,
+)
+from joulefed.protocol.outcomes import Mode
+
+BACKOFF_ROUND_COUNT = 7  # A model whose jobs fail gets none in so many further rounds.
+MIN_MISSING_WEIGHT = 0.25  # Until the wake window ends, a missing sensor counts as at least this much.
+# A farm serves a single model if its jobs are at most this fraction of that model's quorum.
+MAX_WHOLE_FARM_FRACTION = 1 / 12
+
+
+class _Supply:
+    """The further jobs that the partition's sensors could run, with optimistic counts of doubtful ones."""
+
+    def __init__(
+        self, state: RoundState, progress: Progress, candidates: Candidates, job_counts: Floats, now_s: float
+    ) -> None:
+        """`job_counts` is by farm: the most jobs that the known candidates can run in the time left."""
+        ledger, options, arrivals = state.ledger, candidates.options, state.arrivals
+        table = ledger.gateways
+        heard_s = state.get_heard_time(now_s)
+        weights = np.minimum(candidates.probabilities / DEFAULT_ATTENDANCE, 1.0)
+        is_doubtful = options.is_last_resort.copy()
+        if state.get_elapsed_time(now_s) < state.floor_start_s:  # A gateway that is down may return.
+            is_doubtful |= ~progress.is_live.take(options.local_gateways)
+        weights[: candidates.arrived_count][is_doubtful[: candidates.arrived_count]] = 1.0
+        if not arrivals.has_window_ended(heard_s):
+            missing = slice(candidates.arrived_count, candidates.known_count)
+            weights[missing] = np.maximum(weights[missing].clip(MIN_MISSING_WEIGHT), is_doubtful[missing])
+
+        standby_gateways, standby_bits, standby_weights = _list_standby_sensors(state)
+        self._farms = np.append(options.farms, table.farm[standby_gateways])
+        self._weights = np.append(weights, standby_weights)
+        self._offload_bits = np.append(options.find_offload_bits(), standby_bits)
+        self._can_train = np.append(options.local_airtime_s < np.inf, np.zeros(len(standby_bits), bool))
+        unscheduled = slice(candidates.known_count, None)
+        self._max_counts = job_counts + np.bincount(
+            self._farms[unscheduled], self._weights[unscheduled], len(job_counts)
+        )
+        remaining_s = state.limit_at_s - max(now_s, state.opened_at_s)
+        core_counts = table.core_count * (remaining_s // np.maximum(state.job_cpu_s, 1e-9))
+        slot_counts = np.minimum(state.slot_counts, core_counts.clip(0))
+        self._slot_counts = np.bincount(table.farm + 1, slot_counts, len(job_counts) + 1)[1:]
+        self._local_bits = state.local_bits
+        # The models for which sensors that nobody knows yet may check in.
+        self._unbounded_bits = 0
+        is_incomplete = arrivals.expects_unknown_sensors(heard_s) or state.contacts.is_recovering(now_s)
+        if is_incomplete or arrivals.may_lack_farms(state.get_elapsed_time(now_s)):
+            self._unbounded_bits = int(np.bitwise_or.reduce(ledger.get_model_bits()[~table.is_disabled]))
+
+    def count_jobs(self, model_bits: int) -> float:
+        """Return the most jobs that the models in `model_bits` can get together."""
+        if model_bits & self._unbounded_bits:
+            return math.inf
+        can_train = self._can_train & bool(model_bits & self._local_bits)
+        is_eligible = can_train | (self._offload_bits & model_bits != 0)
+        counts = np.bincount(self._farms, self._weights * is_eligible, len(self._slot_counts))
+        local_counts = np.bincount(self._farms, self._weights * can_train, len(counts))
+        counts = np.minimum(counts, np.minimum(local_counts + self._slot_counts, self._max_counts))
+        return math.ceil(float(counts.sum()) - 1e-6)
+
+
+def _list_standby_sensors(state: RoundState) -> tuple[Indexes, Indexes, Floats]:
+    """Return the gateway, the model bits and the weight of groups of the sensors whose farms could join."""
+    reports = state.ledger.reports
+    sensors = (state.arrivals.table.is_on_standby & reports.has_labels & (reports.relay >= 0)).nonzero()[0]
+    relays = reports.relay[sensors]
+    excluded_bits = reports.excluded_model_bits[sensors] & state.due_bits
+    is_single = excluded_bits != 0
+    counts = np.bincount(relays[~is_single])
+    groups = counts.nonzero()[0]
+    gateways = np.append(groups, relays[is_single])
+    bits = state.ledger.get_model_bits()[gateways]
+    bits[len(groups) :] &= ~excluded_bits[is_single]
+    weights = np.append(counts[groups], np.ones(len(gateways) - len(groups)))
+    return gateways, bits, state.statistics.able_fraction * weights.astype(np.float64)
+
+
+class Demand:
+    """Lists and arrays are by model, in the order of `state.models`."""
+
+    def __init__(
+        self,
+        state: RoundState,
+        progress: Progress,
+        candidates: Candidates,
+        job_counts: Floats,
+        peers: Sequence[PartitionForecast],
+        now_s: float,
+    ) -> None:
+        """`candidates` must be priced for all due models. `job_counts` is as in `_Supply`."""
+        self._state = state
+        self.models = models = state.models
+        self._own = _forecast_models(
+            state, progress, _Supply(state, progress, candidates, job_counts, now_s), now_s
+        )
+        partitions = model_rules.collect_forecasts(state.spec.round_id, len(models), peers)
+        self._partition_count = 1 + len(partitions)
+        self.totals = [model_rules.sum_forecasts(parts) for parts in zip(self._own, *partitions, strict=True)]
+        self.failing_bits = sum(
+            model.bit for model in compress(models, model_rules.find_failing_models(self.totals))
+        )
+        is_pursued = np.array(model_rules.find_pursued_models(models, self.totals))
+        is_pursued[0] |= not is_pursued.any()  # The rules of a single model then apply to the first.
+        quorums = np.array([model.quorum for model in models])
+        is_served = is_pursued & (self._get_totals("accepted_count") < quorums)
+        self.is_served: Mask = is_served if is_served.any() else is_pursued
+        self.served_bits = sum(model.bit for model in self._list_served())
+
+        expected_counts = self._get_totals("expected_count")
+        lossless_counts = self._get_totals("accepted_count") + self._get_totals("pending_count")
+        self.variances = (lossless_counts - expected_counts).clip(0)
+        margins = model_rules.MARGIN_SIGMA_COUNT * np.sqrt(self.variances)
+        # The updates that the round needs, with those that no quorum needs and that it gets anyway.
+        counts = np.where(is_pursued, np.maximum(quorums, expected_counts - margins), expected_counts)
+        self.quorum = float(counts.sum())
+        self._jobless_counts = (quorums - lossless_counts) * self.is_served
+        self.committed_counts = np.array([own.expected_count for own in self._own])
+        # The other partitions' expected updates by their targets.
+        self.peer_counts = self._get_totals("committed_count") - self.committed_counts
+        self._added_counts = np.zeros(len(models))
+        self.shares = self.compute_shares(None)
+        # The updates that this partition should add. A forecast replaces them with its own.
+        self.quotas = self.shares * (quorums + margins - expected_counts).clip(0) * self.is_served
+
+    def compute_shares(self, plan_share: float | None) -> Floats:
+        """Return this partition's part of each model's further jobs, if it has `plan_share` of all jobs."""
+        own = np.array([(own.possible_count, self._own[-1].joint_count) for own in self._own])
+        totals = np.array([(total.possible_count, self.totals[-1].joint_count) for total in self.totals])
+        if not np.isfinite(totals).all():
+            return np.full(len(own), 1 / self._partition_count if plan_share is None else plan_share)
+        peers = totals - own
+        if plan_share is None:
+            plan_share = own[0, 1] / max(totals[0, 1], 1e-9)
+        own_counts = plan_share * own[:, 0] / own[:, 1].clip(1e-9) + 1e-12
+        peer_counts = (1 - plan_share) * peers[:, 0] / peers[:, 1].clip(1e-9)
+        return np.asarray(own_counts / (own_counts + peer_counts))
+
+    def build_forecasts(self) -> tuple[ModelForecast, ...]:
+        """Return this partition's forecasts, with the jobs that plans have added since."""
+        return tuple(
+            replace(
+                own,
+                pending_count=own.pending_count + int(count),
+                expected_count=own.expected_count + own.success_rate * count,
+                committed_count=committed_count + own.success_rate * count,
+                possible_count=max(own.possible_count - count, 0),
+            )
+            for own, count, committed_count in zip(
+                self._own, self._added_counts.tolist(), self.committed_counts.tolist(), strict=True
+            )
+        )
+
+    def count_complete_models(self, peers: Sequence[PartitionForecast]) -> int:
+        """Return how many models have their quorums now, which may be later than this object's counts."""
+        state, ledger = self._state, self._state.ledger
+        indexes = [model.index for model in self.models]
+        counts = np.bincount(ledger.jobs.model[ledger.find_accepted_sensors()], None, max(indexes) + 1)[
+            indexes
+        ]
+        for forecasts in model_rules.collect_forecasts(state.spec.round_id, len(indexes), peers):
+            counts += [forecast.accepted_count for forecast in forecasts]
+        return int(np.count_nonzero(counts >= [model.quorum for model in self.models]))
+
+    def restrict_modes(self, options: Options, *, excludes_surplus: bool = False) -> Options:
+        """Return `options` without the local jobs of sensors that another model needs."""
+        state = self._state
+        offload_bits = options.find_offload_bits()
+        bits = offload_bits | state.local_bits * (options.local_airtime_s < np.inf)
+        can_train = state.local_bits >> self.choose_models(options.sensors, bits) & 1 != 0
+        is_needed = state.sensors.model[options.sensors] != SURPLUS
+        is_needed |= not excludes_surplus
+        return options.restrict_options(is_needed[:, None], can_train & is_needed)
+
+    def choose_models(self, sensors: Indexes, bits: Indexes) -> Indexes:
+        """Return for each of `sensors` a model index among its `bits`: the allocated one, if possible."""
+        state = self._state
+        farms = state.ledger.sensors.farm[sensors]
+        indexes = state.sensors.model[sensors].astype(np.int64)
+        for fallback in (state.farms.model[farms], None):
+            rows = ((indexes < 0) | (bits >> indexes.clip(0) & 1 == 0)).nonzero()[0]
+            if not len(rows):
+                break
+            indexes[rows] = (
+                self._draw_models(sensors[rows], bits[rows]) if fallback is None else fallback[rows]
+            )
+        return indexes
+
+    def label_offers(self, offers: Records) -> None:
+        offers["model"] = self.choose_models(offers["sensor"].copy(), self._find_job_bits(offers))
+
+    def label_jobs(self, jobs: Records) -> None:
+        """Set each job's model. No model gets a spare job while another that could use it lacks one."""
+        bits = self._find_job_bits(jobs)
+        preferred = self.choose_models(jobs["sensor"].copy(), bits)
+        is_free = bits & (bits - 1) != 0  # It can serve several models.
+        added_counts = self._added_counts
+        added_counts += [np.count_nonzero(~is_free & (preferred == model.index)) for model in self.models]
+        for limits in (self.shares * self._jobless_counts, self.quotas / DEFAULT_SUCCESS_RATE):
+            for may_move in (False, True):
+                for position, model in enumerate(self.models):
+                    is_eligible = bits & model.bit != 0 if may_move else preferred == model.index
+                    room_count = max(math.ceil(limits[position] - added_counts[position] - 1e-6), 0)
+                    rows = (is_free & is_eligible).nonzero()[0][:room_count]
+                    preferred[rows] = model.index
+                    is_free[rows] = False
+                    added_counts[position] += len(rows)
+        added_counts += [np.count_nonzero(is_free & (preferred == model.index)) for model in self.models]
+        jobs["model"] = preferred
+
+    def learn_round(self) -> None:
+        """Keep which models have failed, and which farms have trained each. Call the farms that one needs."""
+        state = self._state
+        ledger, failures = state.ledger, state.statistics.failed_round_numbers
+        for model in self.models:
+            if model.bit & self.failing_bits and not _is_backed_off(state, model.model_id):
+                failures[model.model_id] = ledger.round_number
+        if state.spec.cohort:
+            self._call_scarce_farms(state.spec.cohort.fraction)
+        sensors = ledger.find_accepted_sensors()
+        cells = ledger.sensors.farm[sensors], ledger.jobs.model[sensors]
+        state.history.farms.served_round_numbers[cells] = ledger.round_number
+
+    def _call_scarce_farms(self, cohort_fraction: float) -> None:
+        """Call farms into the next round for each model that too few of a cohort's farms can train."""
+        state, table = self._state, self._state.ledger.gateways
+        draws = hash_to_unit_interval(table.farm, state.salt + 30)
+        for model, total in zip(self.models, self.totals, strict=True):
+            job_count = total.accepted_count + total.pending_count + total.possible_count
+            if job_count >= model.quorum and not model.bit & self.failing_bits:
+                is_called = draws < SUPPLY_FACTOR * model.quorum / job_count - cohort_fraction
+                is_called &= (state.ledger.get_model_bits() & model.bit != 0) & (table.farm >= 0)
+                state.is_farm_overdue[table.farm[is_called]] = True
+
+    def _draw_models(self, sensors: Indexes, bits: Indexes) -> Indexes:
+        """Draw in proportion to the models' needs. In a large fleet, the sensors of a farm draw alike."""
+        state, table = self._state, self._state.ledger.gateways
+        farms = state.ledger.sensors.farm[sensors]
+        min_quorum = min(model.quorum for model in self._list_served())
+        is_whole = table.capacity.mean() <= MAX_WHOLE_FARM_FRACTION * min_quorum
+        indexes = np.array([model.index for model in self.models])
+        keys = (farms if is_whole else sensors)[:, None] * len(indexes) + np.arange(len(indexes))
+        possible_counts = np.array([own.possible_count for own in self._own]).clip(1, 1e9)
+        weights = (self.quotas + 1e-6) / possible_counts
+        scores = -np.log(hash_to_unit_interval(keys, state.salt + 8)) / weights
+        drawn: Indexes = indexes[np.where(bits[:, None] >> indexes & 1, scores, np.inf).argmin(axis=1)]
+        if is_whole:
+            is_new = state.farms.model[farms] == NO_MODEL
+            state.farms.model[farms[is_new]] = drawn[is_new]
+        return drawn
+
+    def _find_job_bits(self, jobs: Records) -> Indexes:
+        state, ledger = self._state, self._state.ledger
+        bits = ledger.get_model_bits()[jobs["gateway"]] & ~ledger.reports.excluded_model_bits[jobs["sensor"]]
+        bits = bits.astype(np.int64) & self.served_bits
+        return np.where(jobs["mode"] == Mode.LOCAL.value, state.local_bits, bits)
+
+    def _list_served(self) -> list[ModelQuota]:
+        return list(compress(self.models, self.is_served))
+
+    def _get_totals(self, name: str) -> Floats:
+        return np.array([getattr(total, name) for total in self.totals], np.float64)
+
+
+def _is_backed_off(state: RoundState, model_id: int) -> bool:
+    failed_round_number = state.statistics.failed_round_numbers.get(model_id, -math.inf)
+    return state.ledger.round_number <= failed_round_number + BACKOFF_ROUND_COUNT
+
+
+def _forecast_models(
+    state: RoundState, progress: Progress, supply: _Supply, now_s: float
+) -> list[ModelForecast]:
+    is_pending = progress.is_running & ~progress.is_due
+    is_live = progress.is_live.take(progress.gateways)
+    if state.get_elapsed_time(now_s) < state.floor_start_s:  # A gateway that is down may return.
+        is_pending |= progress.is_running & ~is_live
+    is_heard = state.ledger.gateways.contact_at_s[progress.gateways] >= progress.due_at_s
+    is_trial = progress.is_due & (is_heard | ~progress.is_running)
+    forecasts = []
+    joint_bits = 0
+    for model in state.models:
+        is_own = progress.models == model.index
+        joint_bits |= model.bit
+        accepted_count = int(np.count_nonzero(progress.is_accepted & is_own))
+        expected_count = accepted_count + float(progress.success_rates @ is_own)
+        success_rate = update_rate(DEFAULT_SUCCESS_RATE, progress.is_accepted[is_trial & is_own])
+        forecast = ModelForecast(
+            accepted_count=accepted_count,
+            pending_count=int(np.count_nonzero(is_pending & is_own)),
+            expected_count=expected_count,
+            committed_count=expected_count,
+            possible_count=supply.count_jobs(model.bit),
+            joint_count=supply.count_jobs(joint_bits),
+            joint_offload_count=supply.count_jobs(joint_bits & ~state.local_bits),
+            success_rate=0.0 if _is_backed_off(state, model.model_id) else success_rate,
+        )
+        forecasts.append(forecast)
+    return forecasts
