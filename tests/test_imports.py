@@ -29,11 +29,11 @@ LAYERS = [
 SUBPACKAGE_LAYERS = {
     "coordinator": (
         "api worker api.metrics log worker.views worker.transactions worker.cluster_clock "
-        "state log.formats log.records"
+        "state log.formats log.records log.catalog"
     ),
     "gateway": "forecast mqtt coap jobs backhaul store backhaul.round_tracker round",
     "simulation": "processes virtual reporting world",
-    "supervisor": "members start_gate etcd start_gate.gate members.steps",
+    "supervisor": "speed members start_gate etcd start_gate.gate members.steps",
 }
 PURE_PATTERNS = [
     "planner/**/*.py",
@@ -42,6 +42,7 @@ PURE_PATTERNS = [
     "gateway/round/*.py",
     "supervisor/start_gate/gate.py",
     "supervisor/members/steps.py",
+    "supervisor/speed/rules.py",
 ]
 # All that a pure module may reach outside joulefed.
 PURE_LIBRARIES = {

@@ -24,7 +24,7 @@ from joulefed.runtime.logs import configure_logging
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.supervisor.directory_lock import lock_data_directory
 from joulefed.supervisor.etcd import command, member
-from joulefed.supervisor.etcd.leadership import STATUS_PATH
+from joulefed.supervisor.etcd.admin import STATUS_PATH
 from joulefed.tls import create_client_context
 from load.command_line import parse_count, parse_duration, run_benchmark
 from load.resources import measure_cpu_time

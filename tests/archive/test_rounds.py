@@ -11,6 +11,7 @@ from joulefed.planner.ledger.tables import JobPhase
 from joulefed.protocol.messages import GatewayProfile
 from joulefed.protocol.operator import RoundKind, RoundSummary, Stall
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from joulefed.protocol.speed import Resource, SlowReplica
 from tests.support.messages import MODEL, SENSOR_PROFILE
 
 FARM_IDS, FARM_SIZE, QUORUM = ("east", "north", "west"), 20, 45
@@ -329,6 +330,14 @@ def test_slow_publication_is_the_coordinators():
     facts = close_round(build_partition())
     facts = facts._replace(summary=replace(facts.summary, publish_delay_s=facts.summary.close_delay_s + 40))
     assert explain_facts(facts, None, None).summary.endswith("the coordinator then took 40 s to publish it.")
+
+
+def test_slow_replica_is_named_also_in_a_usual_round():
+    facts = close_round(build_partition())
+    summary = replace(facts.summary, slow_replicas=(SlowReplica("replica-2", Resource.LINK, 0.02),))
+    assert explain_facts(facts._replace(summary=summary), None, None).summary.endswith(
+        "back. replica-2 had handed over its partitions, because its link had 2% of the others' speed."
+    )
 
 
 def put_on_standby(ledger):

@@ -52,6 +52,14 @@ def find_stalls(summary: RoundSummary, due_s: float) -> CoordinatorFault | None:
     )
 
 
+def describe_slow_replicas(summary: RoundSummary) -> str:
+    """Return a sentence for each, whether or not it delayed the round."""
+    return "".join(
+        f" {replica.name} had handed over its partitions, because {replica.describe_cause()}."
+        for replica in summary.slow_replicas
+    )
+
+
 def find_slow_owners(summary: RoundSummary, partitions: Indexes, is_late: Mask) -> CoordinatorFault | None:
     """Return the replicas whose farms were late together. Both arrays have one entry per active farm."""
     names = dict(enumerate(summary.owners))

@@ -20,6 +20,7 @@ import numpy as np
 
 from joulefed.archive.coordinator_faults import (
     CoordinatorFault,
+    describe_slow_replicas,
     find_shared_delay,
     find_slow_owners,
     find_stalls,
@@ -289,7 +290,8 @@ def explain_facts(
         key=lambda farm: (-farm_counts[farm.farm_id], -farm.limited_count, compute_natural_key(farm.farm_id))
     )
     return RoundExplanation(
-        summary=f"Round {summary.round_id} {opening}{ending}{_describe_slow_publication(summary)}.",
+        summary=f"Round {summary.round_id} {opening}{ending}{_describe_slow_publication(summary)}."
+        + describe_slow_replicas(summary),
         round=summary,
         usual_delay_s=usual_delay_s,
         limit=limit,

@@ -27,6 +27,7 @@ from joulefed.supervisor.members.conversion import (
     wait_for_other_voters,
     wait_until_conversion_is_due,
 )
+from joulefed.supervisor.speed.monitor import SpeedMonitor
 from joulefed.supervisor.start_gate.api import GateApi
 from joulefed.supervisor.start_gate.driver import GateDriver, SqliteGateDriver
 from joulefed.supervisor.start_gate.etcd_driver import EtcdGateDriver
@@ -46,8 +47,9 @@ async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin
         detector = stack.enter_context(_monitor_clock(config))
         if MembershipCache(config).membership.is_storage_only(config.name):
             storage_driver = StorageGateDriver(config, workers)
-            async with _serve_api(storage_driver, detector):
-                await storage_driver.run_until_stopped(stop_requested)
+            monitor = SpeedMonitor(storage_driver)
+            async with _serve_api(storage_driver, detector, monitor):
+                await wait_for_first(storage_driver.run_until_stopped(stop_requested), monitor.run_checks())
             return
         has_current_members = False
         while not uses_etcd(config):
@@ -66,10 +68,13 @@ async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin
             has_current_members = pilot.has_current_members
             await convert_to_etcd(config, member)
         driver = EtcdGateDriver(config, config_path, workers, member)
-        async with _serve_api(driver, detector) as changes:
+        monitor = SpeedMonitor(driver)
+        async with _serve_api(driver, detector, monitor) as changes:
             driver.has_current_members = has_current_members
             detector.get_membership = lambda: driver.membership
-            await wait_for_first(driver.run_until_stopped(stop_requested), changes.run_steps())
+            await wait_for_first(
+                driver.run_until_stopped(stop_requested), changes.run_steps(), monitor.run_checks()
+            )
 
 
 @contextmanager
@@ -86,10 +91,14 @@ def _monitor_clock(config: ReplicaConfig) -> Iterator[ClockGapDetector]:
 
 
 @asynccontextmanager
-async def _serve_api(driver: GateDriver, detector: ClockGapDetector) -> AsyncIterator[MemberChanges]:
+async def _serve_api(
+    driver: GateDriver, detector: ClockGapDetector, monitor: SpeedMonitor | None = None
+) -> AsyncIterator[MemberChanges]:
     api, host, port = GateApi(driver), driver.config.bind_host, driver.config.address.port
     application, changes = api.build_application(), MemberChanges(driver, api, detector)
     application.add_routes(changes.get_routes())
+    if monitor is not None:
+        application.add_routes(monitor.get_routes(api))
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
     context, create_handler = create_server_context(driver.config.tls), runner.server

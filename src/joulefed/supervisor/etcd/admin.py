@@ -18,7 +18,10 @@ from joulefed.storage.etcd_store import EtcdStore
 from joulefed.supervisor.etcd.executable import MIN_VERSION, EtcdExecutable, format_version, parse_version
 from joulefed.supervisor.start_gate.gate import may_remove_member
 
+STATUS_PATH = "/v3/maintenance/status"
+TRANSFER_PATH = "/v3/maintenance/transfer-leadership"
 VERSION_TIMEOUT_S = 2.0
+TRANSFER_TIMEOUT_S = 3.0
 # Earlier releases leave outdated members in the database file, from which 3.6 reads its list.
 MIN_VERSION_BEFORE_3_6 = (3, 5, 26)
 MIN_DEFRAGMENT_BYTES = 16 * 2**20
@@ -129,12 +132,12 @@ async def take_leadership_from(
 ) -> None:
     """If `replica` leads, make the member of `store` the leader. Removing a leader would cost an election."""
     member = (await fetch_etcd_cluster(store)).find_member(replica)
-    status = await store.call_api("/v3/maintenance/status", {})
+    status = await store.call_api(STATUS_PATH, {})
     if member is not None and status.get("leader") == str(member.member_id):
         leader_store = EtcdStore([replica.etcd_client_url], ssl_context)
         try:
             request = {"targetID": status["header"]["member_id"]}
-            await leader_store.call_api("/v3/maintenance/transfer-leadership", request)
+            await leader_store.call_api(TRANSFER_PATH, request)
         finally:
             await leader_store.close()
 
@@ -192,8 +195,19 @@ class EtcdAdmin:
             raise UnavailableError(f"no etcd member has the peer URL {self._address.etcd_peer_url}")
         if member.is_learner:
             # With a short log, etcd's test can pass for a learner that has not even started.
-            await self.own_store.call_api("/v3/maintenance/status", {})
+            await self.own_store.call_api(STATUS_PATH, {})
             await store.call_api("/v3/cluster/member/promote", {"ID": str(member.member_id)})
+
+    async def give_up_leadership(self, successor: ReplicaAddress) -> None:
+        """If this replica's member leads, make the member of `successor` the leader."""
+        status = await self.own_store.call_api(STATUS_PATH, {}, TRANSFER_TIMEOUT_S)
+        if status.get("leader") != status["header"]["member_id"]:
+            return
+        member = (await read_etcd_cluster(self.own_store)).find_member(successor)
+        if member is None:
+            raise UnavailableError(f"no etcd member has the peer URL {successor.etcd_peer_url}")
+        await self.own_store.call_api(TRANSFER_PATH, {"targetID": str(member.member_id)}, TRANSFER_TIMEOUT_S)
+        logger.info("etcd_leadership_given_up", successor=successor.name)
 
     async def add_checksums(self) -> None:
         """Write the values of release 0.3.0 or earlier again, in their order."""
@@ -205,7 +219,7 @@ class EtcdAdmin:
 
     async def defragment_if_sparse(self) -> None:
         """Shrink this member's database file if most of it is free. Compaction alone never shrinks it."""
-        status = await self.own_store.call_api("/v3/maintenance/status", {})
+        status = await self.own_store.call_api(STATUS_PATH, {})
         size_bytes, used_bytes = int(status["dbSize"]), int(status["dbSizeInUse"])
         if size_bytes >= max(MIN_DEFRAGMENT_BYTES, 4 * used_bytes):
             logger.info("defragmenting_etcd", size_bytes=size_bytes, used_bytes=used_bytes)

@@ -12,10 +12,9 @@ from aiohttp.typedefs import Handler
 
 from joulefed import __version__
 from joulefed.errors import UnavailableError
-from joulefed.protocol.endpoints import GATE_STATUS_PATH, LINK_TEST_BYTES, LINK_TEST_PATH, MAX_LINK_TEST_BYTES
+from joulefed.protocol.endpoints import GATE_STATUS_PATH
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.membership import Membership
-from joulefed.runtime.http import ChunkedBody
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.blobs import LocalBlobStore
 from joulefed.storage.local_replica import LocalReplica
@@ -43,14 +42,6 @@ REVOCATION_READ_TIMEOUT_S = 1.0
 BodyT = TypeVar("BodyT")
 
 
-async def _handle_link_test(request: web.Request) -> web.Response:
-    try:
-        body = bytes(min(int(request.query.get("size_bytes", LINK_TEST_BYTES)), MAX_LINK_TEST_BYTES))
-    except ValueError as error:
-        raise web.HTTPBadRequest(text="size_bytes must be a non-negative integer") from error
-    return web.Response(body=ChunkedBody(body))
-
-
 class GateApi:
     def __init__(self, driver: GateDriver) -> None:
         self._driver = driver
@@ -65,7 +56,6 @@ class GateApi:
         application.router.add_post(ISSUE_TOKEN_PATH, self._handle_token_issue)
         application.router.add_post(TAKE_TOKEN_PATH, self._handle_token_take)
         application.router.add_post(MEMBERS_PATH, self._handle_members)
-        application.router.add_get(LINK_TEST_PATH, self._restrict_to_replicas(_handle_link_test))
         # A peer's workers wait for these blobs, which must not depend on this replica's etcd.
         for route in ReadApi(cache(self._open_partition)).get_routes():
             application.router.add_route(route.method, route.path, self._restrict_to_replicas(route.handler))
@@ -113,7 +103,7 @@ class GateApi:
 
     async def _handle_members(self, request: web.Request) -> web.Response:
         self.authorize_request(request, Role.REPLICA)
-        self._driver.adopt_membership(await _read_body(request, Membership))
+        self._driver.adopt_membership(await read_body(request, Membership))
         return await self._handle_status(request)
 
     async def _handle_position(self, request: web.Request) -> web.Response:
@@ -123,7 +113,7 @@ class GateApi:
 
     async def _handle_grant(self, request: web.Request) -> web.Response:
         self.authorize_request(request, Role.REPLICA)
-        grant = await _read_body(request, Grant)
+        grant = await read_body(request, Grant)
         self._submit_event(grant.event, grant.generation)
         return await self._handle_status(request)
 
@@ -178,7 +168,7 @@ class GateApi:
             raise web.HTTPConflict(text=f"the request does not apply in state={phase}: {detail}")
 
 
-async def _read_body(request: web.Request, body_type: type[BodyT]) -> BodyT:
+async def read_body(request: web.Request, body_type: type[BodyT]) -> BodyT:
     try:
         return msgspec.json.decode(await request.read(), type=body_type)
     except (msgspec.DecodeError, RecursionError) as error:

@@ -81,6 +81,7 @@ class GateDriver(ABC):
         self.is_store_available = False  # Whether the last read succeeded.
         self.has_current_members = False  # This process has shown that its machine has missed no growth.
         self.is_round_active = False
+        self.snapshot: Snapshot = {}  # Of the newest read.
         self.is_rebuilding = False  # From finding its metadata corrupt until it serves again.
         self.revoked_serials: frozenset[str] = frozenset()
         self.other_releases: dict[str, str] = {}  # Of the reachable peers that do not run this release.
@@ -175,6 +176,7 @@ class GateDriver(ABC):
         if started_at_s < self._metadata_read_at_s:
             return snapshot
         self._metadata_read_at_s, self._metadata_revision = started_at_s, get_newest_revision(snapshot)
+        self.snapshot = snapshot
         self.adopt_membership(parse_membership(snapshot))
         if entry := snapshot.get(ROUND_KEY):
             self.is_round_active = not decode_stored(entry.value, RoundEntry).has_ended

@@ -46,7 +46,6 @@ from joulefed.supervisor.etcd.admin import (
 )
 from joulefed.supervisor.etcd.comparison import compare_members, may_copy_database, read_at_barrier
 from joulefed.supervisor.etcd.data import UnknownPositionError
-from joulefed.supervisor.etcd.leadership import watch_leader
 from joulefed.supervisor.etcd.member import EtcdMember
 from joulefed.supervisor.etcd.monitor import MemberMonitor
 from joulefed.supervisor.etcd.transfer import TransferMonitor
@@ -148,9 +147,7 @@ class EtcdGateDriver(GateDriver):
                 with contextlib.suppress(OSError):
                     self._member.data.record_version()
                 self._failed_grant_count, self._member.crash_count, self._member.exit_cause = 0, 0, ""
-                return await self._run_with_member(
-                    self._supervise_workers, self._run_defragmentation, self._watch_etcd_leader
-                )
+                return await self._run_with_member(self._supervise_workers, self._run_defragmentation)
             case Phase.REMOVED:
                 await self._member.stop()
                 self.set_detail("this replica was removed from the cluster: stop it, and delete its bundle")
@@ -533,13 +530,6 @@ class EtcdGateDriver(GateDriver):
         peers = deque(sorted(self.peers, key=lambda peer: (peer.name < self.config.name, peer.name)))
         peers.rotate(-turn_index * IDLE_POLL_PEER_COUNT)
         return list(peers)[:IDLE_POLL_PEER_COUNT]
-
-    async def _watch_etcd_leader(self) -> NoReturn:
-        await watch_leader(
-            self._admin.own_store,
-            lambda: list(map(self._admin.get_store, self.peers)),
-            lambda: self.is_round_active,
-        )
 
     async def _run_defragmentation(self) -> NoReturn:
         while True:

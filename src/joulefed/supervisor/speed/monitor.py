@@ -1,0 +1,286 @@
+"""The supervisor's loop that applies `rules.py`, and its endpoints.
+
+It states the result in the key `slow/<name>`. Every process then ranks this replica last: as an owner, as a
+holder of large blobs and as etcd's witness. The replica itself gives up etcd's leadership.
+"""
+
+import asyncio
+import itertools
+import math
+import random
+import time
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import NoReturn
+
+import msgspec
+import structlog
+from aiohttp import web
+
+from joulefed.config import ReplicaAddress
+from joulefed.coordinator.log.records import ROUND_KEY, RoundEntry, decode_stored
+from joulefed.coordinator.state.takeover import FETCH_PERIOD_S
+from joulefed.errors import UnavailableError
+from joulefed.protocol.identity import Role
+from joulefed.protocol.speed import Resource, SlowReplica
+from joulefed.runtime.http import create_session, send_http_request
+from joulefed.runtime.retries import RETRY_INTERVAL_S, retry_until_available
+from joulefed.runtime.tasks import gather_or_cancel, wait_for_first
+from joulefed.storage.metadata import get_newest_revision
+from joulefed.storage.slow_replicas import encode_slow_state, parse_slow_states
+from joulefed.supervisor.etcd.admin import EtcdAdmin
+from joulefed.supervisor.speed import meters, rules
+from joulefed.supervisor.start_gate.api import GateApi, read_body
+from joulefed.supervisor.start_gate.driver import GateDriver
+from joulefed.supervisor.start_gate.gate import Phase
+from joulefed.tls import create_client_context
+
+TEST_PATH = "/v1/speed/test"
+TEST_TIMEOUT_S = 6.0
+MAX_REPLY_LAG_S = 0.2
+PROBE_INTERVAL_S = 0.5
+FREQUENT_RESOURCES = (Resource.CPU, Resource.LINK)  # The other probes cost more, and run half as often.
+CONFIRMATION_COUNT = 3  # Further probes after a delay, of which most must show it too.
+CONFIRMATION_INTERVAL_S = 0.08
+IDLE_POLL_INTERVAL_S = 1.0
+LEADERSHIP_INTERVAL_S = 2.0
+logger = structlog.get_logger()
+
+
+class _TestRequest(msgspec.Struct, frozen=True):
+    resource: Resource
+
+
+class SpeedMonitor:
+    def __init__(self, driver: GateDriver) -> None:
+        self._driver = driver
+        self._name = driver.config.name
+        context = create_client_context(driver.config.tls)
+        # Its writes need no witness, which a replica that is cut off from another may not have.
+        self._admin = EtcdAdmin(driver.config, context)
+        # On a bad link the echoes hang, and would take the open connections that the small requests need.
+        self._echo_session = create_session(context)
+        processes = meters.OwnProcesses()
+        self._meters: dict[Resource, meters.Meter] = {
+            Resource.CPU: meters.CpuMeter(processes),
+            Resource.LINK: meters.LinkMeter(self._echo_session, self._list_peers, self._get_link_bps),
+            Resource.DISK: meters.DiskMeter(processes, driver.config.data_directory),
+        }
+        if not driver.membership.is_storage_only(self._name):
+            self._meters[Resource.ETCD] = meters.EtcdMeter(self._admin.own_store)
+        self._cooldowns = {resource: rules.Cooldown() for resource in Resource}
+        self._peer_speeds: dict[str, float] = {}  # Of the last comparison.
+
+    def get_routes(self, api: GateApi) -> list[web.RouteDef]:
+        return [
+            web.post(meters.ECHO_PATH, partial(self._handle_echo, api)),
+            web.post(TEST_PATH, partial(self._handle_test, api)),
+        ]
+
+    async def run_checks(self) -> NoReturn:
+        try:
+            while True:
+                state = await wait_for_first(self._wait_for_stored_state(), self._wait_until_slow())
+                logger.warning(
+                    "replica_slow", resource=state.resource.value, relative_speed=state.relative_speed
+                )
+                await wait_for_first(self._avoid_etcd_leadership(), self._stay_slow(state))
+                logger.info("replica_recovered")
+        finally:
+            await self.close()
+
+    async def close(self) -> None:
+        await self._admin.close()
+        await self._echo_session.close()
+
+    async def _wait_for_stored_state(self) -> SlowReplica:
+        """The key outlives a restart, and a write that has timed out can still take effect."""
+        while True:
+            await asyncio.sleep(IDLE_POLL_INTERVAL_S)
+            if state := parse_slow_states(self._driver.snapshot).get(self._name):
+                return state
+
+    async def _wait_until_slow(self) -> SlowReplica:
+        """Probe from each announcement until the version is fetched, and while the round is unknown."""
+        active_until_s = -math.inf
+        schedule = itertools.cycle([tuple(self._meters), FREQUENT_RESOURCES])
+        while True:
+            if self._driver.is_round_active or not self._driver.is_store_available:
+                active_until_s = time.monotonic() + FETCH_PERIOD_S
+            is_serving = self._driver.state.phase is Phase.SERVING
+            # With fewer than two peers, no majority can be faster.
+            if time.monotonic() > active_until_s or not is_serving or len(self._list_peers()) < 2:
+                await asyncio.sleep(IDLE_POLL_INTERVAL_S)
+                continue
+            if await self._probe_resources(next(schedule)):
+                for resource in await self._confirm_delays():
+                    if state := await self._test_resource(resource):
+                        return state
+                    self._cooldowns[resource].record_passed_test(time.monotonic())
+            await _sleep_with_jitter(PROBE_INTERVAL_S)
+
+    async def _probe_resources(self, resources: Iterable[Resource]) -> list[Resource]:
+        """Return those that show a delay, and may be tested."""
+        due = [resource for resource in resources if self._cooldowns[resource].until_s <= time.monotonic()]
+        are_delayed = await asyncio.gather(*(self._meters[resource].probe_delay() for resource in due))
+        return list(itertools.compress(due, are_delayed))
+
+    async def _confirm_delays(self) -> list[Resource]:
+        counts: Counter[Resource] = Counter()
+        for _ in range(CONFIRMATION_COUNT):
+            await _sleep_with_jitter(CONFIRMATION_INTERVAL_S)
+            counts.update(await self._probe_resources(self._meters))
+        delayed = [resource for resource in Resource if 2 * counts[resource] > CONFIRMATION_COUNT]
+        if delayed and counts[Resource.CPU] and Resource.CPU not in delayed:
+            delayed.insert(0, Resource.CPU)  # It would explain the others.
+        return delayed
+
+    async def _test_resource(self, resource: Resource) -> SlowReplica | None:
+        """No peer's speed exceeds 1, so a test of this replica alone settles most cases."""
+        own_speed = await self._meters[resource].measure_speed(self._list_peers(), rules.SLOW_FRACTION)
+        logger.info("speed_tested", resource=resource.value, speed=round(own_speed, 2))
+        if own_speed >= rules.SLOW_FRACTION:
+            return None
+        relative_speeds: list[float] = []
+        is_slow = None
+        while is_slow is None:
+            own_speed = await self._compare_speeds(resource)
+            replica_count = len(self._list_peers()) + 1
+            relative_speeds.append(
+                rules.compute_relative_speed(own_speed, self._peer_speeds.values(), replica_count)
+            )
+            is_slow = rules.is_slow(relative_speeds)
+        return SlowReplica(self._name, resource, round(max(relative_speeds), 2)) if is_slow else None
+
+    async def _compare_speeds(self, resource: Resource) -> float:
+        """Run the test on all replicas at once. Return this one's speed, and set `_peer_speeds`.
+
+        Its own test repeats until they have answered. Otherwise a fault of all that heals meanwhile would
+        look like its own.
+        """
+        peers = self._list_peers()
+        requests = asyncio.create_task(self._request_tests(resource, peers))
+        own_speed = 0.0
+        try:
+            while True:
+                own_speed = max(own_speed, await self._meters[resource].measure_speed(peers))
+                await asyncio.wait([requests], timeout=MAX_REPLY_LAG_S)
+                if requests.done():
+                    break
+        finally:
+            requests.cancel()
+        self._peer_speeds = requests.result()
+        speeds = {
+            name: round(speed, 2) for name, speed in {self._name: own_speed, **self._peer_speeds}.items()
+        }
+        logger.info("speeds_compared", resource=resource.value, speeds=speeds)
+        return own_speed
+
+    async def _request_tests(self, resource: Resource, peers: Sequence[ReplicaAddress]) -> dict[str, float]:
+        """Return the speeds by name, once all have answered, or enough to be a majority of the replicas."""
+        body = msgspec.json.encode(_TestRequest(resource))
+        speeds: dict[str, float] = {}
+        has_majority = asyncio.Event()
+
+        async def request_test(peer: ReplicaAddress) -> None:
+            url = peer.supervisor_url + TEST_PATH
+            with suppress(UnavailableError, msgspec.DecodeError):
+                status, content = await send_http_request(
+                    self._driver.client.session, url, TEST_TIMEOUT_S, body
+                )
+                if status == 200:
+                    speeds[peer.name] = msgspec.json.decode(content, type=float)
+            if 2 * len(speeds) > len(peers) + 1:
+                has_majority.set()
+
+        await wait_for_first(gather_or_cancel(*map(request_test, peers)), has_majority.wait())
+        return speeds
+
+    async def _stay_slow(self, state: SlowReplica) -> None:
+        """Return once the replica has recovered. The round's summary names it, so that round ends first."""
+        await self._write_state(state)
+        round_id = self._get_active_round_id()
+        while round_id is not None and self._get_active_round_id() == round_id:
+            await asyncio.sleep(IDLE_POLL_INTERVAL_S)
+        interval_s = rules.MIN_RETEST_INTERVAL_S
+        passed_count = 0
+        while passed_count < rules.RECOVERY_TEST_COUNT:
+            await asyncio.sleep(interval_s)
+            if await self._passes_test(state.resource):
+                passed_count += 1
+                interval_s = rules.MIN_RETEST_INTERVAL_S
+            else:
+                passed_count = 0
+                interval_s = min(2 * interval_s, rules.MAX_RETEST_INTERVAL_S)
+        await self._write_state(None)
+        await retry_until_available(self._driver.read_metadata)
+
+    async def _passes_test(self, resource: Resource) -> bool:
+        own_speed = await self._meters[resource].measure_speed(self._list_peers(), rules.RECOVERED_FRACTION)
+        if own_speed >= rules.RECOVERED_FRACTION:
+            return True
+        return rules.has_recovered(await self._compare_speeds(resource), self._peer_speeds.values())
+
+    async def _write_state(self, state: SlowReplica | None) -> None:
+        values = encode_slow_state(self._name, state)
+        revision = get_newest_revision(self._driver.snapshot)  # The reply omits the earlier keys.
+        while True:
+            for address in self._rank_voters():
+                with suppress(UnavailableError):
+                    await self._admin.get_store(address).compare_and_swap({}, values, revision)
+                    return
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _avoid_etcd_leadership(self) -> NoReturn:
+        while True:
+            voters = self._rank_voters()
+            for successor in voters[:-1] if voters[-1].name == self._name else ():
+                with suppress(UnavailableError):
+                    await self._admin.give_up_leadership(successor)
+                    break
+            await asyncio.sleep(LEADERSHIP_INTERVAL_S)
+
+    def _list_peers(self) -> list[ReplicaAddress]:
+        """Return the other replicas that can own this one's partitions."""
+        partitions = self._driver.membership.list_partitions(self._name)
+        group = self._driver.membership.select_partition(max(partitions, default=0))
+        return [
+            item for item in group.addresses if item.name in group.owner_names and item.name != self._name
+        ]
+
+    def _rank_voters(self) -> list[ReplicaAddress]:
+        """Return the replicas with an etcd member: the fastest first, and this one last."""
+        speeds = self._peer_speeds | {self._name: -1.0}
+        return sorted(self._driver.membership.addresses, key=lambda item: -speeds.get(item.name, 0.0))
+
+    def _get_round(self) -> RoundEntry | None:
+        entry = self._driver.snapshot.get(ROUND_KEY)
+        return None if entry is None else decode_stored(entry.value, RoundEntry)
+
+    def _get_active_round_id(self) -> int | None:
+        entry = self._get_round()
+        return None if entry is None or entry.has_ended else entry.round_id
+
+    def _get_link_bps(self) -> float:
+        entry = self._get_round()
+        return (self._driver.config.round if entry is None else entry.settings).link_bps
+
+    async def _handle_echo(self, api: GateApi, request: web.Request) -> web.Response:
+        api.authorize_request(request, Role.REPLICA)
+        return web.Response(body=await request.clone(client_max_size=meters.MAX_ECHO_BYTES + 1).read())
+
+    async def _handle_test(self, api: GateApi, request: web.Request) -> web.Response:
+        """The caller's link may be the slow one, so the test does not use it."""
+        caller = api.authorize_request(request, Role.REPLICA).name
+        resource = (await read_body(request, _TestRequest)).resource
+        if self._driver.state.phase is not Phase.SERVING or resource not in self._meters:
+            raise web.HTTPServiceUnavailable(text=f"{self._name} cannot test resource={resource}")
+        peers = [peer for peer in self._list_peers() if peer.name != caller]
+        return web.json_response(await self._meters[resource].measure_speed(peers))
+
+
+async def _sleep_with_jitter(mean_s: float) -> None:
+    """A fixed interval could fall into step with the period of a quota."""
+    await asyncio.sleep(mean_s * random.uniform(0.5, 1.5))
