@@ -14,6 +14,7 @@ Times are monotonic real seconds.
 import heapq
 import itertools
 import math
+from collections import Counter
 from collections.abc import Hashable, Iterator
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -57,7 +58,8 @@ class UploadWindow:
     def __init__(self) -> None:
         self.window_bytes = float(INITIAL_WINDOW_BYTES)
         self.uploads: dict[Hashable, Upload] = {}
-        self._waiting: list[tuple[float, int, Upload]] = []  # A heap. It may have removed uploads.
+        self._waiting: list[tuple[tuple[int, float], int, Upload]] = []  # A heap, also of removed uploads.
+        self._upload_counts: Counter[int] = Counter()  # By gateway: waiting or admitted in this round.
         self._numbers = itertools.count()
         self._counted: set[Upload] = set()
         self._counted_bytes = 0
@@ -65,10 +67,19 @@ class UploadWindow:
         self._is_link_congested = False
 
     def add_waiting(self, upload: Upload) -> None:
-        """Replace any earlier attempt. The most updates per byte go first, to reach the quorum soonest."""
+        """Replace any earlier attempt.
+
+        The most updates per byte go first, to reach the quorum soonest. But a gateway's further uploads
+        follow the first ones of all others, so that false requests cannot displace them.
+        """
         self.remove_upload(upload.key)
         self.uploads[upload.key] = upload
-        heapq.heappush(self._waiting, (upload.size_bytes / upload.update_count, next(self._numbers), upload))
+        self._upload_counts[upload.gateway] += 1
+        rank = (self._upload_counts[upload.gateway], upload.size_bytes / upload.update_count)
+        heapq.heappush(self._waiting, (rank, next(self._numbers), upload))
+
+    def reset_upload_counts(self) -> None:
+        self._upload_counts.clear()
 
     def record_arrival(self, upload: Upload, now_s: float) -> None:
         """Replace the entry of a batch that has arrived, which need not have been admitted."""
@@ -109,6 +120,7 @@ class UploadWindow:
         upload = self.uploads.pop(key, None)
         if upload is not None:
             self._discount_upload(upload)
+            self._upload_counts[upload.gateway] -= upload.phase is UploadPhase.WAITING
 
     def get_admission_time(self) -> float:
         """Return when `admit_uploads` can next yield, or infinity if only another event changes that."""

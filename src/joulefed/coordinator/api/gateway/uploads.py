@@ -108,6 +108,8 @@ class UploadAdmission:
             for key, held in list(self._held.items()):
                 if self._has_round_closed(held.request):
                     self._dismiss_request(key, UploadAction.OMIT_CONTENT)
+            if view.round.phase is not RoundPhase.OPEN:
+                self._window.reset_upload_counts()
             await self._tracker.wait_for_change(view, ROUND_KEY)
 
     def _queue_request(self, key: Hashable) -> None:

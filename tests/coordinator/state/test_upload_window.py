@@ -1,0 +1,98 @@
+import math
+
+import pytest
+
+from joulefed.coordinator.state.upload_window import (
+    INITIAL_WINDOW_BYTES,
+    MAX_ARRIVAL_S,
+    MAX_WINDOW_BYTES,
+    MIN_COUNTED_UPLOAD_COUNT,
+    Upload,
+    UploadWindow,
+)
+
+SIZE_BYTES = 2**16
+WINDOW_COUNT = INITIAL_WINDOW_BYTES // SIZE_BYTES
+UNLIMITED = 1e12
+
+
+def fill_window(count, size_bytes=SIZE_BYTES):
+    window = UploadWindow()
+    for key in range(count):
+        window.add_waiting(Upload(key, key, size_bytes, 1))
+    return window
+
+
+def commit_uploads(window, uploads, arrived_at_s, latency_s):
+    for upload in uploads:
+        window.record_arrival(upload, arrived_at_s)
+    for upload in uploads:
+        window.record_reply(upload, 0.3, arrived_at_s + latency_s)
+
+
+def test_most_updates_per_byte_go_first_and_a_new_attempt_replaces_its_predecessor():
+    window = UploadWindow()
+    for key, size_bytes, update_count in ("a", 100, 1), ("b", 100, 5), ("c", 10, 1), ("b", 100, 5):
+        window.add_waiting(Upload(key, ord(key), size_bytes, update_count))
+    assert [upload.key for upload in window.admit_uploads(UNLIMITED, 0.0)] == ["c", "b", "a"]
+
+
+def test_repeated_requests_of_one_gateway_follow_the_first_of_another():
+    window = UploadWindow()
+    window.add_waiting(Upload("false", 0, 100, 4096))
+    list(window.admit_uploads(UNLIMITED, 0.0))
+    for upload in Upload("false", 0, 100, 4096), Upload("other", 0, 100, 4096), Upload("true", 1, 100, 1):
+        window.add_waiting(upload)
+    assert next(window.admit_uploads(UNLIMITED, 0.0)).key == "true"
+
+
+def test_admissions_keep_to_the_rate():
+    window = fill_window(1000)
+    for tick in range(1000):
+        commit_uploads(window, list(window.admit_uploads(10 * SIZE_BYTES, tick / 100)), tick / 100, 0.0)
+    assert 1000 - len(window.uploads) == pytest.approx(100, abs=2)
+
+
+def test_batch_above_the_window_is_still_admitted():
+    window = fill_window(5, 2 * INITIAL_WINDOW_BYTES)
+    assert len(list(window.admit_uploads(UNLIMITED, 0.0))) == MIN_COUNTED_UPLOAD_COUNT
+    assert window.get_admission_time() == math.inf
+
+
+def test_window_grows_to_its_limit_with_prompt_commits_and_shrinks_with_late_ones():
+    window = fill_window(10_000)
+    for now_s in range(12):
+        commit_uploads(window, list(window.admit_uploads(UNLIMITED, now_s)), now_s, 0.1)
+    assert window.window_bytes == MAX_WINDOW_BYTES
+    commit_uploads(window, list(window.admit_uploads(UNLIMITED, 20.0)), 20.0, 5.0)
+    assert window.window_bytes == MAX_WINDOW_BYTES / 2
+
+
+def test_unused_window_does_not_grow():
+    window = UploadWindow()
+    for now_s in range(100):
+        commit_uploads(window, [Upload(now_s, 0, SIZE_BYTES, 1)], now_s, 0.0)
+    assert window.window_bytes == INITIAL_WINDOW_BYTES
+
+
+@pytest.mark.parametrize(("is_congested", "expected_count"), [(False, WINDOW_COUNT), (True, 0)])
+def test_slow_uploads_make_room_only_if_the_link_has_no_queue(is_congested, expected_count):
+    window = fill_window(1000)
+    assert len(list(window.admit_uploads(UNLIMITED, 0.0))) == WINDOW_COUNT
+    window.record_link_state(is_congested, 5.0)
+    assert len(list(window.admit_uploads(UNLIMITED, 5.0))) == expected_count
+
+
+def test_batches_that_were_not_admitted_fill_the_window():
+    window = fill_window(1)
+    for key in range(1, WINDOW_COUNT + 1):
+        window.record_arrival(Upload(key, 0, SIZE_BYTES, 1), 0.0)
+    window.record_link_state(False, 5.0)
+    assert window.get_admission_time() == math.inf
+
+
+def test_admitted_batch_that_never_arrives_is_forgotten():
+    window = fill_window(3)
+    list(window.admit_uploads(UNLIMITED, 0.0))
+    window.record_link_state(True, MAX_ARRIVAL_S + 1)
+    assert not window.uploads
