@@ -180,7 +180,7 @@ async def test_snapshot_whose_clock_is_behind_takes_no_work_of_a_new_gateway(run
 
 
 async def test_running_pilot_admits_a_new_gateway_without_an_operator(running, clock, monkeypatch):
-    monkeypatch.setattr(pilot_marker, "CLOCK_CHECK_INTERVAL_S", 0)
+    monkeypatch.setattr(pilot_marker, "wait_for_tick", lambda _: asyncio.sleep(0))
     service = GatewayService(running[0])
     task = asyncio.create_task(service.gap_detector.monitor_clock())
     for clock.unix_time_s in range(1000, 1100, 5):

@@ -28,6 +28,7 @@ from joulefed.protocol.speed import Resource, SlowReplica
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.runtime.retries import RETRY_INTERVAL_S, retry_until_available
 from joulefed.runtime.tasks import gather_or_cancel, wait_for_first
+from joulefed.runtime.timeouts import wait_for_tick
 from joulefed.storage.metadata import get_newest_revision
 from joulefed.storage.slow_replicas import encode_slow_state, parse_slow_states
 from joulefed.supervisor.etcd.admin import EtcdAdmin
@@ -98,7 +99,7 @@ class SpeedMonitor:
     async def _wait_for_stored_state(self) -> SlowReplica:
         """The key outlives a restart, and a write that has timed out can still take effect."""
         while True:
-            await asyncio.sleep(IDLE_POLL_INTERVAL_S)
+            await wait_for_tick(IDLE_POLL_INTERVAL_S)
             if state := parse_slow_states(self._driver.snapshot).get(self._name):
                 return state
 
@@ -112,7 +113,7 @@ class SpeedMonitor:
             is_serving = self._driver.state.phase is Phase.SERVING
             # With fewer than two peers, no majority can be faster.
             if time.monotonic() > active_until_s or not is_serving or len(self._list_peers()) < 2:
-                await asyncio.sleep(IDLE_POLL_INTERVAL_S)
+                await wait_for_tick(IDLE_POLL_INTERVAL_S)
                 continue
             if await self._probe_resources(next(schedule)):
                 for resource in await self._confirm_delays():
@@ -203,7 +204,7 @@ class SpeedMonitor:
         await self._write_state(state)
         round_id = self._get_active_round_id()
         while round_id is not None and self._get_active_round_id() == round_id:
-            await asyncio.sleep(IDLE_POLL_INTERVAL_S)
+            await wait_for_tick(IDLE_POLL_INTERVAL_S)
         interval_s = rules.MIN_RETEST_INTERVAL_S
         passed_count = 0
         while passed_count < rules.RECOVERY_TEST_COUNT:
