@@ -110,7 +110,7 @@ def test_broken_sensor_is_flagged_and_does_not_change_a_risk(values):
     forecast = forecast_plots(TRAINER, {"a1": healthy, "a<2>": broken, "b1": broken})
     expected_risk = forecast_plots(TRAINER, {"a1": healthy}).plots[0].risk
     assert [plot.risk for plot in forecast.plots] == [expected_risk, None]
-    page = render_forecast_page("farm", forecast, is_probability=True)
+    page = render_forecast_page("farm", [forecast])
     assert "Sensor a&lt;2&gt; is faulty and excluded: temperature_c" in page
 
 

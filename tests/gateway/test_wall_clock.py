@@ -12,13 +12,13 @@ from joulefed.config import ReplicaAddress
 from joulefed.deployment.certificates import Authority
 from joulefed.errors import UnavailableError
 from joulefed.gateway.forecast.page import render_forecast_page
-from joulefed.gateway.forecast.server import ForecastServer
 from joulefed.gateway.wall_clock import format_duration
 from joulefed.learning.series import Readings
 from joulefed.protocol.identity import Role
 from joulefed.protocol.messages import Declare, Declared
 from joulefed.protocol.sensor_messages import CheckInReply
 from joulefed.sensor.requests import send_request
+from tests.gateway.forecast.test_failures import fetch_forecast
 from tests.support.gateway_farm import CHECK_IN, create_readings
 from tests.support.waiting import wait_until
 
@@ -62,9 +62,9 @@ async def test_step_of_the_system_clock_is_reported_and_changes_no_time(farm, mo
     await farm.stop_device()
     farm.coordinator.set_outage(blocked_types=(Declare,))
     gateway = await farm.start_gateway()
-    forecast = await ForecastServer(gateway._config, gateway)._compute_forecast()
+    forecast = await fetch_forecast(gateway)
     assert forecast.plots[0].age_s == pytest.approx(5 * 3600, abs=600)
-    page = render_forecast_page("farm", forecast, is_probability=True)
+    page = render_forecast_page("farm", [forecast])
     assert f"clock is {text}" in page
     assert "5 h (stale)" in page
 

@@ -26,6 +26,8 @@ class FakeCoordinator:
         self.decisions = {}
         self.precision_bits = 32
         self.models = ()
+        self.catalog = messages.Catalog(0, ())
+        self.job_model_ids = {}  # By sensor id.
         self.repair = {}  # Further fields of every `Decisions`.
         self.label_key_id = None  # The farm's. None accepts any key.
         self.requests = []
@@ -37,12 +39,28 @@ class FakeCoordinator:
         self._receipts = {}
         self._changes = ChangeSignal()
 
-    def assign_job(self, sensor_id, mode, gateway_id="gateway"):
+    def assign_job(self, sensor_id, mode, gateway_id="gateway", model_id=0):
+        self.job_model_ids[sensor_id] = model_id
         self.decisions[sensor_id] = messages.Decision(mode, DecisionReason.FASTEST, gateway_id, 1.0, 9.0, 0.0)
 
     def update_status(self, **changes):
         self.status = replace(self.status, revision=self.status.revision + 1, **changes)
         self._changes.notify_waiters()
+
+    def set_models(self, *entries):
+        """Replace the catalog. A model that stays in it keeps its terms."""
+        terms = {item.model_id: item for item in self.models}
+        self.models = tuple(
+            terms.get(item.model_id, messages.ModelTerms(model_id=item.model_id)) for item in entries
+        )
+        self.catalog = messages.Catalog(self.catalog.revision + 1, entries)
+        self.update_status()
+
+    def update_terms(self, model_id, **changes):
+        self.models = tuple(
+            replace(item, **changes) if item.model_id == model_id else item for item in self.models
+        )
+        self.update_status()
 
     def set_outage(self, blocked_types=(), unanswered_types=()):
         self.blocked_types, self.unanswered_types = blocked_types, unanswered_types
@@ -80,25 +98,41 @@ class FakeCoordinator:
             case messages.Declare():
                 return messages.Declared(self.status, self.label_key_id or request.label_key_id)
             case messages.WatchRound():
-                return messages.RoundChanged(self.status, self.precision_bits, self.models)
+                return messages.RoundChanged(
+                    self.status, self.precision_bits, self.models, self.catalog.revision
+                )
+            case messages.FetchCatalog():
+                return self.catalog
             case messages.CheckIns():
                 decisions = [self.decisions.get(item.sensor_id, SIT_OUT) for item in request.check_ins]
                 self._profiles |= {item.sensor_id: item.profile for item in request.check_ins if item.profile}
                 job_terms = tuple(
-                    build_job_terms(item, decision, self._profiles[item.sensor_id], limit_j=math.inf)
+                    replace(
+                        build_job_terms(item, decision, self._profiles[item.sensor_id], limit_j=math.inf),
+                        model_id=self.job_model_ids.get(item.sensor_id, 0),
+                    )
                     for item, decision in zip(request.check_ins, decisions, strict=True)
                     if decision.mode is not Mode.SIT_OUT
                 )
-                return messages.Decisions(decisions, self.status, job_terms=job_terms, **self.repair)
+                model_ids = {key: self.job_model_ids[key] for key in request.queried_sensor_ids} or None
+                return messages.Decisions(
+                    decisions, self.status, job_terms=job_terms, job_model_ids=model_ids, **self.repair
+                )
             case messages.FetchModel():
-                block_count = len(request.block_gaps) or self.layout.block_count
-                version = self.status.version
-                values = np.full((block_count, self.layout.block_size), version / 1024, "<f4")
+                layout = self._get_layout(request.model_id)
+                block_count = len(request.block_gaps) or layout.block_count
+                versions = {item.model_id: item.version for item in self.models} | {0: self.status.version}
+                version = versions[request.model_id]
+                values = np.full((block_count, layout.block_size), version / 1024, "<f4")
                 return messages.ModelBlocks(version, values.tobytes(), version + 1, block_count)
         return self._decide_batch(request)
 
+    def _get_layout(self, model_id):
+        return next((item.layout for item in self.catalog.models if item.model_id == model_id), self.layout)
+
     def _decide_batch(self, batch):
-        block_count, block_size = self.layout.block_count, self.layout.block_size
+        layout = self._get_layout(batch.model_id)
+        block_count, block_size = layout.block_count, layout.block_size
         model = ModelSettings(
             trainer="custom", parameter_count=block_count * block_size, block_size=block_size
         )
@@ -110,7 +144,10 @@ class FakeCoordinator:
                 refusals.append(messages.Refusal(member.sensor_id, RefusalReason.DUPLICATE, receipt))
             elif (batch.round_id, RoundPhase.OPEN) != (self.status.round_id, self.status.phase):
                 refusals.append(messages.Refusal(member.sensor_id, RefusalReason.LATE))
-            elif member.sensor_id not in self.decisions:
+            elif (
+                member.sensor_id not in self.decisions
+                or self.job_model_ids.get(member.sensor_id, 0) != batch.model_id
+            ):
                 refusals.append(messages.Refusal(member.sensor_id, RefusalReason.NOT_ASSIGNED))
         if refusals:
             return messages.Refused(refusals)

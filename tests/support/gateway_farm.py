@@ -135,7 +135,7 @@ class GatewayFarm:
         stored_model, can_fetch = gateway.model, self._is_coordinator_responsive()
         task = self.tasks[gateway_id] = asyncio.create_task(gateway.run())
         await wait_until(lambda: gateway.is_listening.is_set() or (task.done() and task.result()))
-        if can_fetch and gateway.farm.sensors:
+        if can_fetch and gateway.farm.sensors and gateway.models.find_runner(0):
             # A slice request is refused until the first fetch has ended.
             await wait_until(lambda: gateway.model is not stored_model or (task.done() and task.result()))
         self.gateways[gateway_id] = gateway

@@ -24,6 +24,7 @@ from joulefed.deployment.fleet_checks import check_fleet
 from joulefed.deployment.gateway_checks import (
     check_admission,
     check_broker,
+    check_forecast_broker,
     check_jobs,
     check_labels,
     check_noise,
@@ -85,6 +86,7 @@ def diagnose_config(path: Path) -> list[Finding]:
             *check_labels(config),
             *check_noise(config),
             *check_broker(config),
+            *check_forecast_broker(config),
             *check_sensors(config),
             *check_jobs(config),
         ]

@@ -84,6 +84,11 @@ def check_jobs(config: GatewayConfig) -> list[Finding]:
     ]
 
 
+def check_forecast_broker(config: GatewayConfig) -> list[Finding]:
+    fault = read_faults(config.data_directory).get("forecast_broker") if config.forecast_mqtt else None
+    return [Finding("forecast", Severity.FAILED, fault.error, fault.fix)] if fault else []
+
+
 def check_admission(config: GatewayConfig) -> list[Finding]:
     fault = read_faults(config.data_directory).get("coordinator")
     return [Finding("coordinator", Severity.WARNING, fault.error, fault.fix)] if fault else []

@@ -23,41 +23,62 @@ DEFAULT_TOPICS = ("application/+/device/+/event/up", "v3/+/devices/+/up")  # Chi
 Port = Annotated[int, Meta(ge=0, le=MAX_PORT)]  # 0 selects a free port.
 Transport = Literal["udp", "tcp"]
 TopicFilter = Annotated[str, Meta(min_length=1, max_length=1024)]
+TopicPrefix = Annotated[str, Meta(pattern=r"^[\w-]+(?:/[\w-]+)*\Z", max_length=128)]
 Credential = Annotated[str, Meta(max_length=16383)]  # MQTT's limit is 65,535 bytes of UTF-8.
 
 _HOST = re.compile(r"[\w-]{1,63}(?:\.[\w-]{1,63})*\.?|(?:[0-9a-f]*:){2,7}[0-9a-f]*", re.ASCII | re.IGNORECASE)
 _TOPIC_FILTER = re.compile(r"(?:(?:\+|[^+#/]*)/)*(?:[+#]|[^+#/]*)")
 
 
-class MqttSettings(Settings, frozen=True, kw_only=True):
-    """The farm's broker, to which a LoRaWAN network server publishes decoded uplinks."""
+class BrokerSettings(Settings, frozen=True, kw_only=True):
+    table_name: ClassVar[str]
 
     host: str = "127.0.0.1"
     port: Annotated[int, Meta(ge=1, le=MAX_PORT)] | None = None
     username: Credential | None = None
     password: Credential | None = None
     authority: Path | None = None  # The PEM file that verifies the broker. Setting it turns TLS on.
+
+    def __post_init__(self) -> None:
+        table = self.table_name
+        if not _HOST.fullmatch(self.host):
+            raise ValueError(
+                f"{table}.host={self.host!r} is not a host name or IP address without scheme and port"
+            )
+        if self.password is not None and self.username is None:
+            raise ValueError(f"{table}.password requires {table}.username, or MQTT 3.1.1 cannot send it")
+
+    @property
+    def effective_port(self) -> int:
+        return self.port or (8883 if self.authority else 1883)
+
+
+class MqttSettings(BrokerSettings, frozen=True, kw_only=True):
+    """The farm's broker, to which a LoRaWAN network server publishes decoded uplinks."""
+
+    table_name: ClassVar[str] = "mqtt"
+
     topics: Annotated[tuple[TopicFilter, ...], Meta(min_length=1)] = DEFAULT_TOPICS
     fields: tuple[str, ...] = ()  # CHANNEL=FIELD[:UNIT]
     # What replaces `fields`, by device type, device name or DevEUI.
     device_types: dict[str, tuple[str, ...]] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
-        if not _HOST.fullmatch(self.host):
-            raise ValueError(
-                f"mqtt.host={self.host!r} is not a host name or IP address without scheme and port"
-            )
-        if self.password is not None and self.username is None:
-            raise ValueError("mqtt.password requires mqtt.username, or MQTT 3.1.1 cannot send it")
+        super().__post_init__()
         for topic in self.topics:
             if not topic.isprintable():
                 raise ValueError(f"mqtt.topics has {topic!r}, which is not printable")
             if not _TOPIC_FILTER.fullmatch(topic):
                 raise ValueError(f"mqtt.topics has {topic!r}: + must fill a level, and # the last level")
 
-    @property
-    def effective_port(self) -> int:
-        return self.port or (8883 if self.authority else 1883)
+
+class ForecastMqttSettings(BrokerSettings, frozen=True, kw_only=True):
+    """The broker to which the gateway publishes each plot's risk."""
+
+    table_name: ClassVar[str] = "forecast_mqtt"
+
+    topic_prefix: TopicPrefix = "joulefed"
+    discovery_prefix: TopicPrefix = "homeassistant"
 
 
 class ModelConfig(NamedTuple):
@@ -86,6 +107,7 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
         "update_delta",
         "update_batch_count",
         "farm_gateway_count",
+        "forecast_metrics",
     )
 
     farm_id: Name
@@ -113,6 +135,9 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     # Set it on the gateway that the grower reads (journal/grower-workflow.md).
     forecast_port: Port | None = None
     forecast_host: str = "127.0.0.1"
+    # Puts each plot's risk into /metrics. Off by default, because metrics may leave the farm.
+    # Set it if the farm runs its own Prometheus (journal/several-models-on-a-gateway.md).
+    forecast_metrics: bool = False
     # Serves /metrics alone. Off by default, because `forecast_port` serves it too. Set it for a Prometheus
     # outside the farm, which must not read the forecast (journal/model-quality.md).
     metrics_port: Port | None = None
@@ -124,6 +149,7 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     readings_quota_bytes: Annotated[int, Meta(ge=MAX_READINGS_BYTES)] = 2**30
     time_scale: Positive = 1.0
     mqtt: MqttSettings | None = None
+    forecast_mqtt: ForecastMqttSettings | None = None
 
     def __post_init__(self) -> None:
         if math.isfinite(self.update_epsilon) and not self.adds_noise:

@@ -1,14 +1,14 @@
-"""Prometheus metrics. They may leave the farm, so none depends on a true label or the forecast."""
+"""Prometheus metrics. They may leave the farm, so none of these depends on a true label or the forecast."""
 
 import asyncio
 import shutil
 from collections import Counter
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
-from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from joulefed.gateway.connection_faults import ConnectionFault, FaultCause
@@ -26,12 +26,13 @@ class GatewayMetrics(Collector):
     scorer: Scorer
     fault_sources: dict[str, Callable[[], ConnectionFault | None]]  # By peer.
     is_farm_loaded: asyncio.Event
+    collectors: list[Collector] = field(default_factory=list)  # Further ones, which the farm has turned on.
 
     async def handle_request(self, _: web.Request) -> web.Response:
         await self.is_farm_loaded.wait()  # Until then, the sensor count and the label policy would be wrong.
         return web.Response(body=generate_latest(self), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
-    def collect(self) -> Iterator[GaugeMetricFamily]:
+    def collect(self) -> Iterator[Metric]:
         for name, documentation, value in self._list_samples():
             yield GaugeMetricFamily(_PREFIX + name, documentation, value)
         labels = self.service.labels
@@ -59,6 +60,8 @@ class GatewayMetrics(Collector):
                 faults.add_metric([peer, cause], fault is not None and fault.cause is cause)
         yield faults
         yield from self._collect_added_models()
+        for collector in self.collectors:
+            yield from collector.collect()
 
     def _collect_added_models(self) -> Iterator[GaugeMetricFamily]:
         models = self.service.models

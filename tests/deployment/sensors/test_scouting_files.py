@@ -502,3 +502,47 @@ def test_import_as_root_gives_the_shared_file_to_the_directory_owner(import_obse
     monkeypatch.setattr(os, "chown", lambda path, uid, *_, **__: owners.update({path: uid}))
     import_observations("a")
     assert owners.get(KEY_PATH.with_suffix(".json")) == KEY_PATH.parent.stat().st_uid
+
+
+def load_kind_labels(gateway, kind, **settings):
+    config = replace(load_config(Path(f"{gateway}.toml"), GatewayConfig), **settings)
+    model = config.default_model._replace(label_kind=kind)
+    with FarmStore(config.data_directory) as store:
+        farm = JobLabels(config, load_trainer(config.model), lambda *_: None, model).load_farm(store)
+    return farm.observations["north"].values
+
+
+def test_each_kind_has_its_own_observations_draws_and_epsilon(
+    import_sensors, import_observations, run_command
+):
+    rows = "\n".join(f"north,{date.fromordinal(738000 + day)},1" for day in range(400))
+    for gateway in ("a", "b"):
+        import_sensors(gateway, s1="north")
+        import_observations(gateway, rows=rows)
+    disease = load_kind_labels("a", "default")
+    for gateway in ("a", "b"):
+        import_observations(gateway, "office", "--kind", "frost", rows=rows)
+    frost = load_kind_labels("a", "frost")
+    assert (load_kind_labels("a", "default") == disease).all()
+    assert (load_kind_labels("b", "frost") == frost).all()
+    # Independent flips of 12% coincide on 1.4% of the labels, and shared ones on 12%.
+    assert ((disease < 0) & (frost < 0)).mean() < 0.06 < min((disease < 0).mean(), (frost < 0).mean())
+    assert load_kind_labels("a", "frost", label_epsilons={"frost": 1.0}).max() == pytest.approx(
+        1.582, abs=1e-3
+    )
+    assert load_kind_labels("b", "frost", label_epsilon=math.inf).max() == pytest.approx(1.157, abs=1e-3)
+    run_command("gateway", "observations", "delete", "office/scouting.csv", "--kind", "frost", gateway="a")
+    assert (len(load_kind_labels("a", "frost")), len(load_kind_labels("a", "default"))) == (0, 400)
+
+
+def test_first_import_of_a_kind_fixes_its_range_for_the_farm(import_observations):
+    options = ("office", "--kind", "minimum")
+    with pytest.raises(InputError, match="-3"):
+        import_observations("a", *options, rows="north,2025-06-30,-3")
+    import_observations("a", *options, "--range", "-50", "50", rows="north,2025-06-30,-3")
+    with pytest.raises(InputError, match="has the range"):
+        import_observations("b", *options, "--range", "-40", "40")
+    import_observations("b", *options, rows="north,2025-06-30,-3")
+    with FarmStore(Path("b")) as store:
+        assert store.read_label_ranges() == {"minimum": (-50, 50)}
+        assert not len(store.read_observations("north").times_s)

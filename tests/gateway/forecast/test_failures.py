@@ -13,6 +13,7 @@ from playwright.async_api import expect
 
 from joulefed.gateway.forecast import served_model
 from joulefed.gateway.forecast.evidence import fit_model
+from joulefed.gateway.forecast.forecaster import FarmForecaster
 from joulefed.gateway.forecast.guard import choose_version
 from joulefed.gateway.forecast.page import render_forecast_page
 from joulefed.gateway.forecast.risk import compute_forecast
@@ -59,7 +60,11 @@ def serve_versions(trainer, evidence, logits):
 
 
 async def fetch_forecast(gateway):
-    return await ForecastServer(gateway._config, gateway)._compute_forecast()
+    return await compute_first_forecast(FarmForecaster(gateway._config, gateway))
+
+
+async def compute_first_forecast(forecaster, min_version=0):
+    return (await forecaster.compute_forecasts({"default": min_version}))[0]
 
 
 async def start_trained_gateway(farm):
@@ -114,9 +119,9 @@ def test_unscouted_plot_has_no_risk_if_the_fit_of_the_whole_farm_times_out():
 
 async def test_waiting_requests_share_one_forecast(farm, monkeypatch):
     gateway = await start_trained_gateway(farm)
-    server, compute = ForecastServer(gateway._config, gateway), Mock(wraps=compute_forecast)
-    monkeypatch.setattr("joulefed.gateway.forecast.server.compute_forecast", compute)
-    forecasts = await asyncio.gather(*map(server._compute_forecast, [0, 1, 2] * 3))
+    forecaster, compute = FarmForecaster(gateway._config, gateway), Mock(wraps=compute_forecast)
+    monkeypatch.setattr("joulefed.gateway.forecast.forecaster.compute_forecast", compute)
+    forecasts = await asyncio.gather(*(compute_first_forecast(forecaster, item) for item in [0, 1, 2] * 3))
     assert [forecast.model_version for forecast in forecasts] == [1, 1, None] * 3
     # The first computation began before the other requests arrived, so it may be too old for them.
     assert sum(call.args[1] is not None for call in compute.call_args_list) == 2
@@ -137,12 +142,12 @@ async def test_page_names_a_disk_fault_and_does_not_blame_the_version(farm, monk
         raise error_type("No space left on <device>")
 
     gateway = await start_trained_gateway(farm)
-    server = ForecastServer(gateway._config, gateway)
-    await server._compute_forecast()
+    forecaster = FarmForecaster(gateway._config, gateway)
+    await forecaster.compute_forecasts()
     monkeypatch.setattr(served_model, name, raise_error)
     farm.coordinator.update_status(version=2)
     await wait_until(lambda: gateway.model.version == 2)
-    page = render_forecast_page("farm", await server._compute_forecast(), is_probability=True)
+    page = render_forecast_page("farm", await forecaster.compute_forecasts())
     assert "worse" not in page
     assert "No space left on &lt;device&gt;" in page
 

@@ -59,10 +59,10 @@ def test_stale_sensor_counts_only_if_the_plot_has_no_newer_one_and_then_ranks_la
 
 def test_page_shows_names_as_text_and_marks_stale_and_untrained_results():
     forecast = Forecast(NOW_S, 0, [PlotForecast("<script>", 0.256, 5 * 86400, 1), PlotForecast("<script>2")])
-    page = render_forecast_page("<script>3", forecast, is_probability=True)
+    page = render_forecast_page("<script>3", [forecast])
     assert page.count("<script>") == 1  # The page's own.
     assert all(text in page for text in ("&lt;script&gt;", "26%", "5 days (stale)", "No round has trained"))
-    assert "<td>0.256<" in render_forecast_page("farm", forecast, is_probability=False)
+    assert "<td>0.256<" in render_forecast_page("farm", [replace(forecast, is_probability=False)])
 
 
 async def test_server_answers_local_host_names_only(tmp_path):

@@ -124,5 +124,5 @@ def test_page_says_when_it_avoids_the_newest_version():
     sentence = (
         "version 9 is clearly worse on this farm's own observations, so the forecast stays on version 4"
     )
-    assert sentence in render_forecast_page("farm", Forecast(0, 4, [], 9), is_probability=True)
-    assert "worse" not in render_forecast_page("farm", Forecast(0, 4, [], 4), is_probability=True)
+    assert sentence in render_forecast_page("farm", [Forecast(0, 4, [], 9)])
+    assert "worse" not in render_forecast_page("farm", [Forecast(0, 4, [], 4)])

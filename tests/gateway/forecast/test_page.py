@@ -26,9 +26,7 @@ COUNT_LINES = """(cell) => {
 
 
 async def test_page_fits_a_phone_defines_its_terms_and_marks_old_data(page, tmp_path):
-    await page.set_content(
-        render_forecast_page("hillside", Forecast(1751300000, 12, PLOTS, 14), is_probability=True)
-    )
+    await page.set_content(render_forecast_page("hillside", [Forecast(1751300000, 12, PLOTS, 14)]))
     await check_page_fits_phone(page, tmp_path / "forecast.png")
     assert await page.get_by_text(PLOTS[0].plot_id).evaluate(COUNT_LINES) == 1
     await expect(page.locator("dt")).to_contain_text(["Risk", "Age", "Sensors"])
@@ -50,11 +48,11 @@ async def check_page_shows_a_slow_response_unless_it_has_shown_that_of_a_later_r
         await page.clock.fast_forward(61_000)
     first, second, third = [await routes.get() for _ in range(3)]
     for route, version, expected_version in ((first, 2, 2), (third, 4, 4), (second, 3, 4)):
-        body = render_forecast_page("hillside", Forecast(1751300000, version, PLOTS), is_probability=True)
+        body = render_forecast_page("hillside", [Forecast(1751300000, version, PLOTS)])
         async with page.expect_event("requestfinished"):
             await route.fulfill(body=body, content_type="text/html")
         await page.clock.run_for(1000)
-        await expect(page.locator("h1")).to_have_attribute("data-version", str(expected_version))
+        await expect(page.locator("h1")).to_have_attribute("data-query", f"min_version={expected_version}")
 
 
 async def test_page_outlasts_a_stopped_gateway_and_refreshes_when_it_returns(page, tmp_path):

@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from joulefed.gateway.forecast.server import ForecastServer
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.wall_clock import WallClock
 from joulefed.learning.series import MAX_TIME_S
+from tests.gateway.forecast.test_failures import fetch_forecast
 from tests.support.gateway_farm import START_S, create_readings
 
 DAY_S = 86400
@@ -21,7 +21,7 @@ SCOUTED_S = range(START_S + 2 * DAY_S + 437, RETIRED_S, DAY_S)
 async def compute_plots(farm, readings):
     gateway = await farm.start_gateway()
     gateway.readings.import_readings(readings)
-    forecast = await ForecastServer(gateway._config, gateway)._compute_forecast()
+    forecast = await fetch_forecast(gateway)
     await farm.stop_device()
     return {plot.plot_id: plot for plot in forecast.plots}
 

@@ -48,8 +48,7 @@ async def _run_gateway(config: GatewayConfig) -> None:
             asyncio.create_task(install_renewals(client, config.tls, gateway.repeat_declaration)).cancel
         )
         gateway.metrics.fault_sources["coordinator"] = partial(find_backhaul_fault, client, config.tls)
-        if config.forecast_port is not None:
-            await stack.enter_async_context(ForecastServer(config, gateway).serve_forecast())
+        await stack.enter_async_context(ForecastServer(config, gateway).serve_forecast())
         if config.metrics_port is not None:
             routes = {"/metrics": gateway.metrics.handle_request}
             await stack.enter_async_context(

@@ -3,18 +3,26 @@
 import base64
 import hashlib
 import time
+from collections.abc import Sequence
 from html import escape
+from urllib.parse import urlencode
 
+from joulefed.gateway.forecast.recorder import TREND_S, Trends
 from joulefed.gateway.forecast.risk import STALE_AGE_S, Forecast, PlotForecast
+from joulefed.gateway.store.risk_history import INTERVAL_S, RiskRow
 from joulefed.gateway.wall_clock import describe_offset, format_duration
+from joulefed.protocol.models import DEFAULT_LABEL_KIND, DEFAULT_MODEL_NAME
 
 _STYLE = """
 :root { color-scheme: light dark; font: 17px/1.5 system-ui, sans-serif }
 body { max-width: 44rem; margin: 1.5rem auto; padding: 0 1rem }
 h1 { font-size: 1.5rem }
+h2 { font-size: 1.2rem; margin: 2rem 0 0 }
+svg { float: right; width: 5rem; height: 1.5rem; fill: none; stroke: currentColor;
+  stroke-width: 4 }
 table { width: 100%; border-collapse: collapse; font-variant-numeric: tabular-nums }
 th, td { padding: .5rem .5rem .5rem 0; text-align: left; border-bottom: 1px solid #8885 }
-h1, p, td:first-child { overflow-wrap: anywhere }
+h1, h2, p, td:first-child { overflow-wrap: anywhere }
 td:not(:first-child, [colspan]) { white-space: nowrap }
 meter { width: min(9rem, 16vw) }
 .stale, .fault { color: #c2570c; font-weight: 600 }
@@ -42,8 +50,10 @@ dd { margin: 0 0 .5rem }
 _SCRIPT = """
 let loadedAtMs = Date.now(), requestedAtMs = loadedAtMs, requestCount = 0, shownRequestNumber = 0;
 function recordVersion() {
-  const version = document.querySelector("h1").dataset.version;
-  if (version && location.host) history.replaceState(null, "", `?min_version=${version}`);
+  const query = new URLSearchParams(location.search);
+  const shown = new URLSearchParams(document.querySelector("h1").dataset.query);
+  shown.forEach((version, name) => query.set(name, version));
+  if (String(shown) && location.host) history.replaceState(null, "", `?${query}`);
 }
 addEventListener("DOMContentLoaded", recordVersion);
 setInterval(async () => {
@@ -79,26 +89,23 @@ _DEFINITIONS = {
     ),
     "Sensors": "The number of sensors in the plot's mean. Faulty and silent ones are left out.",
 }
+_TREND_DEFINITION = "The line beside a plot's name shows its last 7 days."
 
 
-def render_forecast_page(farm_id: str, forecast: Forecast, is_probability: bool) -> str:
-    """Return the page. With `is_probability` a prediction is shown as a percentage, else as a number."""
+def render_forecast_page(farm_id: str, forecasts: Sequence[Forecast], trends: Trends | None = None) -> str:
+    """Return the page, with one table per model."""
     title = f"Forecast for {escape(farm_id)}"
-    version, held_version = forecast.model_version, escape(forecast.describe_held_version(), quote=False)
-    refresh_url = f"; url=?min_version={version}" if version else ""
-    summary = {
-        None: held_version or "The gateway has not fetched a model yet.",
-        0: held_version or "No round has trained the model yet.",
-    }.get(version, "")
-    rows = "\n".join(_render_row(plot, is_probability) + _render_faults(plot) for plot in forecast.plots)
-    value_name = "Risk" if is_probability else "Prediction"
-    definitions = {value_name: _RISK_DEFINITION if is_probability else _PREDICTION_DEFINITION, **_DEFINITIONS}
-    if version:
-        definitions[f"Model version {version}"] = (
-            "The version rises each time that the farms have trained the model together. " + held_version
-        )
-    terms = "\n".join(f"<dt>{term}<dd>{text}" for term, text in definitions.items())
-    computed_at = time.strftime("%Y-%m-%d %H:%M %Z", time.localtime(forecast.unix_time_s))
+    served = [forecast for forecast in forecasts if forecast.model_name] or forecasts
+    numbers = {_get_query_name(item.label_kind): item.number for item in served if item.number}
+    query = escape(urlencode(numbers))
+    refresh_url = f"; url=?{query}" if query else ""
+    has_headings = [forecast.model_name for forecast in served] != [DEFAULT_MODEL_NAME]
+    tables = "\n".join(_render_table(forecast, has_headings, trends or {}) for forecast in served)
+    terms = "\n".join(
+        f"<dt>{term}<dd>{text}"
+        for term, text in _list_definitions(served, has_headings, bool(trends)).items()
+    )
+    computed_at = time.strftime("%Y-%m-%d %H:%M %Z", time.localtime(forecasts[0].unix_time_s))
     return f"""<!doctype html>
 <html lang="en">
 <meta charset="utf-8">
@@ -108,19 +115,88 @@ def render_forecast_page(farm_id: str, forecast: Forecast, is_probability: bool)
 <style>{_STYLE}</style>
 <script>{_SCRIPT}</script>
 <p id="outdated" role="alert">This page is out of date: the gateway does not answer.</p>
-<h1 data-version="{version or ""}">{title}</h1>
-<p>As of {computed_at}. {summary}</p>
-{_render_clock_warning(forecast)}
-<table>
-<tr><th>Plot<th>{value_name}<th>Age<th>Sensors</tr>
-{rows or '<tr><td colspan="4">No sensor is enrolled.</tr>'}
-</table>
+<h1 data-query="{query}">{title}</h1>
+<p>As of {computed_at}.</p>
+{_render_clock_warning(forecasts[0])}
+{tables}
 <dl>
 {terms}
 </dl>
-<p><a href="forecast.json">JSON</a></p>
+<p><a href="forecast.json">JSON</a> · <a href="history.json">History</a></p>
 </html>
 """
+
+
+def _get_query_name(label_kind: str) -> str:
+    return "min_version" if label_kind == DEFAULT_LABEL_KIND else f"min_version.{label_kind}"
+
+
+def _get_value_name(forecast: Forecast) -> str:
+    return "Risk" if forecast.is_probability else "Prediction"
+
+
+def _list_definitions(forecasts: Sequence[Forecast], has_names: bool, has_trends: bool) -> dict[str, str]:
+    definitions = {
+        _get_value_name(item): _RISK_DEFINITION if item.is_probability else _PREDICTION_DEFINITION
+        for item in forecasts
+    }
+    definitions |= _DEFINITIONS
+    if has_trends:
+        definitions["Trend"] = _TREND_DEFINITION
+    for forecast in forecasts:
+        if forecast.model_version:
+            name = f" {forecast.model_name}," if has_names else ""
+            text = "The version rises each time that the farms have trained the model together. "
+            if forecast.promotion_number:
+                text += f"The forecast number, {forecast.number}, also rises when another model takes over. "
+            text += escape(forecast.describe_held_version(), quote=False)
+            definitions[f"Model{name} version {forecast.model_version}"] = text
+    return definitions
+
+
+def _render_table(forecast: Forecast, has_heading: bool, trends: Trends) -> str:
+    parts = []
+    if has_heading and forecast.model_name:
+        is_kind_shown = forecast.label_kind not in (DEFAULT_LABEL_KIND, forecast.model_name)
+        heading = f"{forecast.label_kind} ({forecast.model_name})" if is_kind_shown else forecast.model_name
+        parts.append(f"<h2>{escape(heading)}</h2>")
+    if not forecast.model_version:
+        cause = "No round has trained the model yet."
+        if forecast.model_version is None:
+            cause = "The gateway has not fetched a model yet."
+        parts.append(f"<p>{escape(forecast.describe_held_version(), quote=False) or cause}</p>")
+    rows = "\n".join(
+        _render_row(
+            plot,
+            forecast.is_probability,
+            _render_trend(forecast, trends.get((forecast.label_kind, plot.plot_id), ())),
+        )
+        + _render_faults(plot)
+        for plot in forecast.plots
+    )
+    parts.append(f"""<table>
+<tr><th>Plot<th>{_get_value_name(forecast)}<th>Age<th>Sensors</tr>
+{rows or '<tr><td colspan="4">No sensor is enrolled.</tr>'}
+</table>""")
+    return "\n".join(parts)
+
+
+def _render_trend(forecast: Forecast, rows: Sequence[RiskRow]) -> str:
+    """Return a line that is interrupted where an hour has no value."""
+    if len(rows) < 2:
+        return ""
+    risks = [row.risk for row in rows]
+    low, high = (0.0, 1.0) if forecast.is_probability else (min(risks), max(risks))
+    commands = []
+    previous_s = 0
+    for row in rows:
+        command = "L" if row.unix_time_s - previous_s == INTERVAL_S else "M"
+        x = (row.unix_time_s - forecast.unix_time_s + TREND_S) // INTERVAL_S
+        y = round(48 - 46 * (row.risk - low) / (high - low or 1))
+        commands.append(f"{command}{x} {y}")
+        previous_s = row.unix_time_s
+    view_box = f"0 0 {TREND_S // INTERVAL_S} 50"
+    return f'<svg viewBox="{view_box}" role="img" aria-label="Trend"><path d="{"".join(commands)}"/></svg>'
 
 
 def _render_clock_warning(forecast: Forecast) -> str:
@@ -131,8 +207,8 @@ def _render_clock_warning(forecast: Forecast) -> str:
     return ""
 
 
-def _render_row(plot: PlotForecast, is_probability: bool) -> str:
-    start = f"<tr><td>{escape(plot.plot_id)}"
+def _render_row(plot: PlotForecast, is_probability: bool, trend: str) -> str:
+    start = f"<tr><td>{trend}{escape(plot.plot_id)}"
     if plot.risk is None or plot.age_s is None:
         cause = "No prediction" if plot.error or plot.faulty_sensors else "Waiting for readings or the model"
         return f'{start}<td colspan="3">{cause}</tr>'

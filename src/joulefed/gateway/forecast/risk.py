@@ -22,9 +22,16 @@ from joulefed.learning.plausibility import (
 )
 from joulefed.learning.series import MAX_TIME_S, Readings
 from joulefed.learning.trainer import Trainer
+from joulefed.protocol.models import DEFAULT_LABEL_KIND, DEFAULT_MODEL_NAME
 from joulefed.protocol.ordering import compute_natural_key
 
 STALE_AGE_S = 3 * 3600
+VERSIONS_PER_PROMOTION = 10**9
+
+
+def compute_forecast_number(promotion_number: int, version: int | None) -> int | None:
+    """Return a number that rises with each version of a forecast, also when another model takes over."""
+    return None if version is None else promotion_number * VERSIONS_PER_PROMOTION + version
 
 
 class SensorFault(msgspec.Struct, frozen=True):
@@ -65,6 +72,14 @@ class Forecast(msgspec.Struct, frozen=True):
     clock_offset_s: float | None = None  # `WallClock.get_offset`, which `unix_time_s` already corrects.
     version_error: str | None = None  # Why the newest version is not used, unless its loss is the reason.
     is_selected: bool = False  # Whether the cluster has validated or pinned the version.
+    model_name: str | None = DEFAULT_MODEL_NAME  # None if no model serves `label_kind`.
+    label_kind: str = DEFAULT_LABEL_KIND
+    promotion_number: int = 0
+    is_probability: bool = True  # Whether the model's observations range from 0 to 1.
+
+    @property
+    def number(self) -> int | None:
+        return compute_forecast_number(self.promotion_number, self.model_version)
 
     def describe_held_version(self) -> str:
         """Return a sentence if the forecast avoids the newest version, or else an empty string."""

@@ -1,123 +1,126 @@
-"""The gateway's HTTP server for the forecast. It does not depend on the backhaul."""
+"""The gateway's outputs for the grower: the HTTP server, the history, and the farm's broker."""
 
 import asyncio
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Sequence
+from contextlib import AsyncExitStack, asynccontextmanager
 
 import msgspec
-import structlog
 from aiohttp import web
 
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import Gateway
+from joulefed.gateway.forecast.forecaster import FarmForecaster
 from joulefed.gateway.forecast.page import CONTENT_SECURITY_POLICY, render_forecast_page
-from joulefed.gateway.forecast.risk import Forecast, compute_forecast
-from joulefed.gateway.forecast.served_model import ServedModel
+from joulefed.gateway.forecast.publisher import ForecastPublisher
+from joulefed.gateway.forecast.recorder import TREND_S, ForecastRecorder
+from joulefed.gateway.forecast.risk import Forecast, compute_forecast_number
 from joulefed.gateway.http_site import serve_routes
-from joulefed.gateway.jobs.screening import read_newest_rows
-from joulefed.gateway.store.placements import find_current_placement
-from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
-from joulefed.learning.series import Readings
+from joulefed.gateway.store.database import StorageError
+from joulefed.protocol.models import DEFAULT_LABEL_KIND
+from joulefed.runtime.tasks import BackgroundTasks
 
+MAX_HISTORY_ROW_COUNT = 100_000
+_MAX_INTEGER = 2**63 - 1  # SQLite's.
 _HEADERS = {
     "Cache-Control": "no-store",
     "Content-Security-Policy": CONTENT_SECURITY_POLICY,
     "X-Content-Type-Options": "nosniff",
 }
 
-logger = structlog.get_logger()
-
 
 class ForecastServer:
     def __init__(self, config: GatewayConfig, gateway: Gateway) -> None:
         self._config = config
         self._gateway = gateway
-        self._model = ServedModel(config, gateway)
-        self._lock = asyncio.Lock()  # Leaves the default executor's other threads to the outbox.
-        self._start_count = 0  # Of the computations.
-        # The newest forecast that has a version, and `_start_count` before its computation.
-        self._last_result: tuple[Forecast, int] | None = None
+        self._forecaster = FarmForecaster(config, gateway)
+        self._recorder = ForecastRecorder(config, self._forecaster)
 
     @asynccontextmanager
     async def serve_forecast(self) -> AsyncIterator[None]:
-        """Serve on `config.forecast_port`."""
-        routes = {
-            "/": self._handle_page,
-            "/forecast.json": self._handle_json,
-            "/metrics": self._gateway.metrics.handle_request,
-        }
-        async with serve_routes("forecast", self._config.forecast_host, self._config.forecast_port, routes):
-            follower = asyncio.create_task(self._model.follow_versions())
-            try:
-                yield
-            finally:
-                follower.cancel()
+        """Run each output that the configuration turns on. Without any, compute nothing."""
+        config = self._config
+        tasks = BackgroundTasks()
+        async with AsyncExitStack() as stack:
+            if config.forecast_port is not None:
+                routes = {
+                    "/": self._handle_page,
+                    "/forecast.json": self._handle_json,
+                    "/history.json": self._handle_history,
+                    "/metrics": self._gateway.metrics.handle_request,
+                }
+                await stack.enter_async_context(
+                    serve_routes("forecast", config.forecast_host, config.forecast_port, routes)
+                )
+            if config.forecast_mqtt:
+                publisher = ForecastPublisher(config, config.forecast_mqtt)
+                self._recorder.on_forecasts = publisher.set_forecasts
+                self._gateway.metrics.fault_sources["forecast_broker"] = lambda: publisher.fault
+                stack.callback(tasks.start_task(publisher.publish_forecasts()).cancel)
+            if config.forecast_metrics:
+                self._gateway.metrics.collectors.append(self._recorder)
+            if config.forecast_port is not None or config.forecast_mqtt or config.forecast_metrics:
+                stack.callback(tasks.start_task(self._forecaster.follow_versions()).cancel)
+                stack.callback(tasks.start_task(self._recorder.record_forecasts()).cancel)
+            yield
 
     async def _handle_json(self, request: web.Request) -> web.Response:
-        body = msgspec.json.encode(await self._compute_forecast(_parse_min_version(request)))
-        return web.Response(body=body, content_type="application/json", headers=_HEADERS)
+        return _build_json_response(_describe_forecasts(await self._compute_forecasts(request)))
 
     async def _handle_page(self, request: web.Request) -> web.Response:
-        is_probability = tuple(self._gateway.trainer.observation_range) == (0, 1)
-        forecast = await self._compute_forecast(_parse_min_version(request))
-        page = render_forecast_page(self._config.farm_id, forecast, is_probability)
+        forecasts = await self._compute_forecasts(request)
+        page = render_forecast_page(self._config.farm_id, forecasts, self._recorder.trends)
         return web.Response(text=page, content_type="text/html", headers=_HEADERS)
 
-    async def _compute_forecast(self, min_version: int = 0) -> Forecast:
-        """Return a forecast that began after this call. Waiting calls share one, as a trainer can be slow."""
-        arrival_count = self._start_count
-        async with self._lock:
-            if self._last_result:
-                forecast, start_count = self._last_result
-                if start_count >= arrival_count and (forecast.model_version or 0) >= min_version:
-                    return forecast
-            start_count, self._start_count = self._start_count, self._start_count + 1
-            forecast = await self._compute_new_forecast(min_version)
-            if forecast.model_version is not None:
-                self._last_result = forecast, start_count
-            return forecast
+    async def _handle_history(self, request: web.Request) -> web.Response:
+        now_s = int(self._gateway.readings.wall_clock.get_unix_time())
+        since_s = _parse_integer(request, "since_unix_s", now_s - TREND_S)
+        filters = (request.query.get("label_kind"), request.query.get("plot_id"))
+        try:
+            rows = await asyncio.to_thread(
+                self._recorder.history.read_rows, since_s, *filters, MAX_HISTORY_ROW_COUNT + 1
+            )
+        except StorageError as error:
+            raise web.HTTPServiceUnavailable(text=f"{error}\n") from error
+        if len(rows) > MAX_HISTORY_ROW_COUNT:
+            raise web.HTTPBadRequest(
+                text=f"over {MAX_HISTORY_ROW_COUNT} rows: state plot_id or since_unix_s\n"
+            )
+        return _build_json_response({"rows": rows})
 
-    async def _compute_new_forecast(self, min_version: int) -> Forecast:
-        gateway, wall_clock = self._gateway, self._gateway.readings.wall_clock
-        newest = gateway.model  # Read first: a later version may not have been checked yet.
-        fitted = await self._model.refresh_model()
-        version_error = fitted.version_error if fitted else self._model.error
-        if fitted and fitted.model.version < min_version:
-            version_error = f"version {fitted.model.version} is below the request's min_version={min_version}"
-            fitted = None
-        model, corrections, correction_errors = (
-            (fitted.model, fitted.corrections, fitted.correction_errors) if fitted else (None, None, None)
-        )
-        readings = await asyncio.to_thread(self._read_newest_readings)
-        now_s = int(wall_clock.get_unix_time())
-        arguments = (gateway.trainer, model, gateway.farm.sensors, readings, now_s, corrections)
-        forecast = await run_in_trainer_thread(
-            DEFAULT_TIMEOUT_S, compute_forecast, *arguments, correction_errors
-        )
-        if errors := {plot.plot_id: plot.error for plot in forecast.plots if plot.error}:
-            logger.warning("forecast_failed", errors=errors)
-        versions = [item.version for item in (model, newest) if item]
-        return msgspec.structs.replace(
-            forecast,
-            newest_version=max(versions, default=None),
-            clock_offset_s=wall_clock.get_offset(),
-            version_error=version_error,
-            is_selected=gateway.models.default.versions.selection.served_version is not None,
-        )
-
-    def _read_newest_readings(self) -> dict[str, Readings]:
-        farm, readings = self._gateway.farm, {}
-        for sensor in farm.sensors:
-            placement = find_current_placement(sensor, farm.retirements)
-            rows = read_newest_rows(self._gateway.trainer, self._gateway.readings, sensor.sensor_id)
-            if len((rows := placement.select_rows(rows)).times_s):
-                readings[sensor.sensor_id] = rows
-        return readings
+    async def _compute_forecasts(self, request: web.Request) -> list[Forecast]:
+        """The query states the newest numbers that the client has seen: min_version, and min_version.KIND."""
+        min_numbers = {
+            name.partition(".")[2] or DEFAULT_LABEL_KIND: _parse_integer(request, name, 0)
+            for name in request.query
+            if name.partition(".")[0] == "min_version"
+        }
+        return await self._forecaster.compute_forecasts(min_numbers)
 
 
-def _parse_min_version(request: web.Request) -> int:
-    """Return the newest version that the client has seen."""
+def _describe_forecasts(forecasts: Sequence[Forecast]) -> dict[str, object]:
+    """The top level repeats the default kind's forecast.
+
+    Clients rely on `model_version` never falling, so it is the forecast number.
+    """
+    models = [
+        msgspec.structs.asdict(forecast)
+        | {
+            "model_version": forecast.number,
+            "newest_version": compute_forecast_number(forecast.promotion_number, forecast.newest_version),
+            "trained_version": forecast.model_version,
+        }
+        for forecast in forecasts
+    ]
+    return models[0] | {"models": models}
+
+
+def _build_json_response(content: object) -> web.Response:
+    return web.Response(body=msgspec.json.encode(content), content_type="application/json", headers=_HEADERS)
+
+
+def _parse_integer(request: web.Request, name: str, default: int) -> int:
     try:
-        return int(request.query.get("min_version", 0))
+        value = int(request.query.get(name, default))
     except ValueError:
-        raise web.HTTPBadRequest(text="min_version is not an integer\n") from None
+        raise web.HTTPBadRequest(text=f"{name} is not an integer\n") from None
+    return min(max(value, -_MAX_INTEGER), _MAX_INTEGER)

@@ -8,7 +8,7 @@ from paho.mqtt.enums import CallbackAPIVersion, MQTTErrorCode
 from paho.mqtt.reasoncodes import ReasonCode
 
 from joulefed.errors import translate_errors
-from joulefed.gateway.config import DEFAULT_TOPICS, MqttSettings
+from joulefed.gateway.config import DEFAULT_TOPICS, BrokerSettings, MqttSettings
 from joulefed.gateway.connection_faults import ConnectionFault, FaultCause, classify_error
 from joulefed.gateway.mqtt.uplinks import MAX_MESSAGE_BYTES
 
@@ -25,22 +25,26 @@ class BrokerClient(Client):
     on_subscribed: Callable[[list[str]], None]  # With the topics that the broker accepted.
     on_closed: Callable[[bool], None]  # With True if the broker accepted the connection, and closed it.
 
-    def __init__(self, settings: MqttSettings, client_id: str, is_persistent: bool) -> None:
+    def __init__(
+        self, settings: BrokerSettings, client_id: str, is_persistent: bool, topics: tuple[str, ...] = ()
+    ) -> None:
         """Unless `is_persistent`, the client acknowledges by itself, and leaves no session behind.
 
         A broker may replace `client_id` by the user's name. A clean session would then discard the gateway's
         queue, so the client requests one only after the broker has found no session for it.
+        `topics` are for settings that have none.
         """
         super().__init__(CallbackAPIVersion.VERSION2, client_id, clean_session=False, manual_ack=True)
         self._is_persistent = is_persistent
         self._settings = settings
+        self._topics = settings.topics if isinstance(settings, MqttSettings) else topics
         self._has_answer = self._has_fault = False  # On the present connection.
         self.is_session_resumed = False  # As the newest CONNACK states.
         self.disable_logger()
         self.username_pw_set(settings.username, settings.password)
         self.reconnect_delay_set(1, MAX_RECONNECT_DELAY_S)
         if settings.authority:
-            with translate_errors(OSError, f"mqtt.authority={settings.authority}"):
+            with translate_errors(OSError, f"{settings.table_name}.authority={settings.authority}"):
                 self.tls_set(str(settings.authority))
         self.on_closed = lambda _: None
         self.on_connect = self._subscribe_to_topics
@@ -83,7 +87,8 @@ class BrokerClient(Client):
 
     def _report_fault(self, fault: ConnectionFault) -> None:
         if fault.cause is FaultCause.CLOSED and not self._has_answer:
-            fix = "check mqtt.port, and set mqtt.authority exactly if that port uses TLS"
+            table = self._settings.table_name
+            fix = f"check {table}.port, and set {table}.authority exactly if that port uses TLS"
             fault = ConnectionFault(fault.cause, f"no answer in MQTT: {fault.error}", fix)
         self._has_fault = True
         self.on_fault(fault)
@@ -94,24 +99,25 @@ class BrokerClient(Client):
         self._has_answer, self.is_session_resumed = True, flags.session_present
         if reason.is_failure:
             error = f"the broker refused the connection: {reason}"
-            fix = "check mqtt.username and its password"
+            fix = f"check {self._settings.table_name}.username and its password"
             self._report_fault(ConnectionFault(FaultCause.LOGIN_REFUSED, error, fix))
         elif not (self._is_persistent or self._clean_session or flags.session_present):
             self._clean_session = True
             self.manual_ack_set(False)
             self.reconnect()
         else:
-            self.subscribe([(topic, 1) for topic in self._settings.topics])
+            self.subscribe([(topic, 1) for topic in self._topics])
 
     def _check_subscription(
         self, _client: Client, _user: Any, _id: int, reasons: list[ReasonCode], _: Any
     ) -> None:
-        topics = self._settings.topics
+        topics = self._topics
         accepted = [topic for topic, reason in zip(topics, reasons, strict=False) if not reason.is_failure]
         refused = [topic for topic in topics if topic not in accepted]
         # The Things Stack refuses ChirpStack's topic.
         if refused and not (accepted and topics == DEFAULT_TOPICS):
-            error, fix = f"the broker refused topic={refused[0]!r}", "check mqtt.topics and the user's rights"
+            error = f"the broker refused topic={refused[0]!r}"
+            fix = f"check the topics of [{self._settings.table_name}] and the user's rights"
             self.on_fault(ConnectionFault(FaultCause.SUBSCRIPTION_REFUSED, error, fix))
         else:
             self.on_subscribed(accepted)
