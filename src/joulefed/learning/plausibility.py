@@ -116,6 +116,29 @@ def screen_readings(trainer: ChannelDeclarations, readings: Readings) -> Screene
     return ScreenedReadings(masked, fault, bool(is_usable))
 
 
+def find_self_contained_ranges(
+    trainer: ChannelDeclarations, readings: Readings, ranges_s: Times, margin_s: int
+) -> Mask:
+    """Return which of `ranges_s` (n, 2), as (after, until), need no rows beyond `margin_s` to be screened.
+
+    That is so if every run that reaches into the range ends within the margin, or cannot be stuck.
+    """
+    is_contained = np.ones(len(ranges_s), np.bool_)
+    bounds_s = ranges_s.repeat(2, axis=1) + np.array((-margin_s, 0, 0, margin_s))
+    for channel, limits in get_channel_ranges(trainer).items():
+        values = readings.values[:, channel]
+        is_plausible = (values >= limits.lowest) & (values <= limits.highest)
+        values = values[is_plausible]
+        indexes = readings.times_s[is_plausible].searchsorted(bounds_s, side="right")
+        rows = np.flatnonzero(indexes[:, 1] < indexes[:, 2])
+        indexes = indexes[rows] - (0, 0, 1, 1)  # The first and last rows of the margins and the range.
+        run_ids = np.flatnonzero(values[1:] != values[:-1]).searchsorted(indexes)
+        is_open = run_ids[:, ::3] == run_ids[:, 1:3]
+        is_open &= _get_stuck_spans(values[indexes[:, 1:3]], limits) < math.inf
+        is_contained[rows] &= ~is_open.any(axis=1)
+    return is_contained
+
+
 def find_newest_complete_time(readings: Readings) -> int:
     """Return the time of the newest row with every channel that has any value. `readings` is not empty.
 
@@ -146,9 +169,11 @@ def _find_stuck_values(times_s: Times, values: Values, limits: ChannelRange) -> 
     gaps_s = np.diff(times_s, prepend=times_s[0])
     elapsed_s = np.where(gaps_s < STUCK_SPAN_S, gaps_s, COUNTED_GAP_S).cumsum()
     spans_s, run_values = elapsed_s[starts + row_counts - 1] - elapsed_s[starts], values[starts]
-    is_stuck: Mask = (row_counts >= STUCK_ROW_COUNT) & np.where(
-        run_values >= limits.saturation,
-        spans_s >= limits.max_saturated_s,
-        (spans_s >= STUCK_SPAN_S) & (run_values > limits.lowest) & (run_values < limits.highest),
-    )
+    is_stuck: Mask = (row_counts >= STUCK_ROW_COUNT) & (spans_s >= _get_stuck_spans(run_values, limits))
     return is_stuck.repeat(row_counts)
+
+
+def _get_stuck_spans(values: Values, limits: ChannelRange) -> NDArray[np.float64]:
+    """Return the span from which a run of each of `values` is stuck; infinite if it never is."""
+    spans_s = np.where((values > limits.lowest) & (values < limits.highest), STUCK_SPAN_S, math.inf)
+    return np.where(values >= limits.saturation, limits.max_saturated_s, spans_s)

@@ -58,8 +58,21 @@ NO_OBSERVATIONS = Observations(np.zeros(0, np.int64), np.zeros(0, np.float32))
 
 def merge_readings(*parts: Readings) -> Readings:
     """Return the rows of `parts` in order of time. Of rows with the same time, the last is kept."""
-    times_s, rows = np.unique(np.concatenate([part.times_s for part in parts])[::-1], return_index=True)
-    return Readings(times_s, np.concatenate([part.values for part in parts])[::-1][rows])
+    times_s = np.concatenate([part.times_s for part in parts])
+    values = np.concatenate([part.values for part in parts])
+    if (times_s[1:] > times_s[:-1]).all():
+        return Readings(times_s, values)
+    times_s, rows = np.unique(times_s[::-1], return_index=True)
+    return Readings(times_s, values[::-1][rows])
+
+
+def merge_windows(times_s: Times, history_s: int) -> Times:
+    """Return the disjoint ranges (n, 2), as (after, until), of the `history_s` up to each of `times_s`."""
+    times_s = np.sort(times_s)
+    if not len(times_s):
+        return np.empty((0, 2), np.int64)
+    gaps = np.flatnonzero(times_s[1:] - times_s[:-1] > history_s)
+    return np.column_stack((times_s[np.append(0, gaps + 1)] - history_s - 1, times_s[np.append(gaps, -1)]))
 
 
 def match_values(readings: Readings, other: Readings) -> NDArray[np.bool_]:

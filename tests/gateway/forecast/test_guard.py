@@ -1,9 +1,11 @@
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 from prometheus_client import generate_latest
 
 from joulefed.client.versions import CachedModel
-from joulefed.gateway.forecast import served_model
+from joulefed.gateway.forecast import fit_cache, served_model
 from joulefed.gateway.forecast.evidence import SensorEvidence, fit_model
 from joulefed.gateway.forecast.guard import choose_version
 from joulefed.gateway.forecast.page import render_forecast_page
@@ -126,3 +128,17 @@ def test_page_says_when_it_avoids_the_newest_version():
     )
     assert sentence in render_forecast_page("farm", [Forecast(0, 4, [], 9)])
     assert "worse" not in render_forecast_page("farm", [Forecast(0, 4, [], 4)])
+
+
+def test_earlier_versions_are_fitted_again_only_on_new_evidence(monkeypatch):
+    fit = Mock(wraps=fit_model)
+    monkeypatch.setattr(fit_cache, "fit_model", fit)
+    cache = fit_cache.FitCache()
+    versions = None
+    for version, diseased_interval, expected_count in ((1, 5, 1), (2, 5, 1), (3, 5, 1), (4, 4, 2)):
+        fit.reset_mock()
+        arguments = (TRAINER, [create_evidence(diseased_interval=diseased_interval)], versions)
+        model = create_model(version, -2 + version / 10)
+        fitted, versions = choose_version(*arguments, model, cache=cache)
+        assert fit.call_count == expected_count
+        assert fitted.losses == choose_version(*arguments, model)[0].losses

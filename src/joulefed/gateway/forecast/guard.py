@@ -11,7 +11,8 @@ from typing import NamedTuple
 import numpy as np
 
 from joulefed.client.versions import CachedModel
-from joulefed.gateway.forecast.evidence import FittedModel, Losses, SensorEvidence, fit_model
+from joulefed.gateway.forecast.evidence import FittedModel, Losses, SensorEvidence
+from joulefed.gateway.forecast.fit_cache import FitCache
 from joulefed.gateway.store.kept_versions import Selection
 from joulefed.gateway.store.model_cache import load_cached_model, save_cached_model
 from joulefed.learning.trainer import Trainer
@@ -42,8 +43,10 @@ def choose_version(
     previous: ForecastVersions | None,
     newest: CachedModel,
     selection: Selection = NO_SELECTION,
+    cache: FitCache | None = None,
 ) -> tuple[FittedModel, ForecastVersions]:
     """Return the model to serve, which is never older than `previous.served`, and the next state."""
+    fit_model = (cache or FitCache()).fit_model
     if unchecked := _find_unchecked_model(previous, newest, selection):
         return fit_model(trainer, unchecked, evidence), ForecastVersions(unchecked, unchecked)
     assert previous is not None

@@ -11,6 +11,7 @@ from joulefed.client.versions import CachedModel
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import RELOAD_INTERVAL_S, Gateway
 from joulefed.gateway.forecast.evidence import FittedModel, collect_evidence, fit_model
+from joulefed.gateway.forecast.fit_cache import FitCache
 from joulefed.gateway.forecast.guard import IDENTITY_FILE_NAME, choose_version, load_versions, save_versions
 from joulefed.gateway.jobs.job_labels import Farm
 from joulefed.gateway.jobs.model_runner import ModelRunner
@@ -44,6 +45,7 @@ class ServedModel:
         with suppress(OSError):
             self._min_version = None if is_file_copy(self._identity_path) else 0
         self._lock = asyncio.Lock()
+        self._fits = FitCache()
         # The inputs of `_fitted`.
         self._newest: CachedModel | None = None
         self._farm: Farm | None = None
@@ -101,7 +103,7 @@ class ServedModel:
             evidence = collect_evidence(
                 trainer, farm.sensors, store, self._gateway.readings, {}, config.label_kind
             )
-        fitted, versions = choose_version(trainer, evidence, previous, newest, selection)
+        fitted, versions = choose_version(trainer, evidence, previous, newest, selection, self._fits)
         try:
             if [model.version for model in versions] != [model.version for model in previous or ()]:
                 save_versions(self._directory, config.settings, versions)

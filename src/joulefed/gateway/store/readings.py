@@ -39,6 +39,7 @@ from joulefed.learning.series import (
     decode_rows,
     encode_rows,
     merge_readings,
+    merge_windows,
 )
 
 FILE_NAME = "readings.sqlite"
@@ -77,6 +78,8 @@ _ARE_KEYS_INTACT = """
 _FRAMES_CHECKSUM = "crc32(CAST(quote(sensor_id) || quote(content) AS BLOB))"
 _UNSALVAGED_NAME = "unsalvaged-{}-" + FILE_NAME
 _SALVAGE_BATCH_BYTES = 2**22
+_MAX_QUERY_BYTES = 2**22
+_MAX_QUERY_DAY_COUNT = 900  # SQLite before 3.32 allows 999 parameters.
 
 ResultT = TypeVar("ResultT")
 
@@ -224,9 +227,21 @@ class ReadingsStore:
         contents = self._read_chunks(
             sensor_id, "day BETWEEN ? AND ?", after_s // CHUNK_S, until_s // CHUNK_S, max_bytes=max_bytes
         )
-        stored = self._decode_chunk(b"".join(contents))
-        rows = _merge_values(stored, queued) if len(queued.times_s) else stored
-        return rows.select_range(after_s, until_s)
+        return self._add_queued_rows(b"".join(contents), queued).select_range(after_s, until_s)
+
+    def read_days(self, sensor_id: str, ranges_s: Times) -> Readings | None:
+        """Return at least the rows of `ranges_s` (n, 2), in one query; None if they exceed its limits."""
+        days = sorted(
+            {day for first, last in (ranges_s // CHUNK_S).tolist() for day in range(first, last + 1)}
+        )
+        if len(days) > _MAX_QUERY_DAY_COUNT:
+            return None
+        queued = self._get_queued(sensor_id)
+        condition = f"day IN ({','.join('?' * len(days))})"
+        content = b"".join(self._read_chunks(sensor_id, condition, *days, max_bytes=_MAX_QUERY_BYTES))
+        if len(content) > _MAX_QUERY_BYTES:
+            return None
+        return self._add_queued_rows(content, queued).select_range(-1, self.get_latest_time())
 
     def read_windows(
         self,
@@ -240,10 +255,10 @@ class ReadingsStore:
 
         Past `max_bytes`, older days are left out. `transform_rows` is applied to each consecutive range.
         """
-        times_s, windows = np.unique(times_s), [transform_rows(self._decode_chunk(b""))]
-        for group in reversed(np.split(times_s, np.flatnonzero(np.diff(times_s) > history_s) + 1)):
-            if len(group) and max_bytes > 0:
-                rows = self.read_range(sensor_id, int(group[0]) - history_s - 1, int(group[-1]), max_bytes)
+        windows = [transform_rows(self._decode_chunk(b""))]
+        for after_s, until_s in reversed(merge_windows(times_s, history_s).tolist()):
+            if max_bytes > 0:
+                rows = self.read_range(sensor_id, after_s, until_s, max_bytes)
                 max_bytes -= rows.values.itemsize * (rows.times_s.size + rows.values.size)
                 windows.append(transform_rows(rows))
         return merge_readings(*reversed(windows))
@@ -273,6 +288,10 @@ class ReadingsStore:
 
     def _get_queued(self, sensor_id: str) -> Readings:
         return self._queued.get(sensor_id) or self._decode_chunk(b"")
+
+    def _add_queued_rows(self, content: bytes, queued: Readings) -> Readings:
+        stored = self._decode_chunk(content)
+        return _merge_values(stored, queued) if len(queued.times_s) else stored
 
     def _decode_chunk(self, content: bytes) -> Readings:
         return Readings(*decode_rows(content, self._channel_count))
@@ -480,7 +499,8 @@ def read_newest_times(data_directory: Path, sensor_ids: Iterable[str]) -> dict[s
 def _merge_values(*parts: Readings) -> Readings:
     """Return, for each time and channel, the last value of `parts` that is not missing."""
     merged = merge_readings(*parts)
-    for channel in np.flatnonzero(np.isnan(merged.values).any(axis=0)):
+    is_missing = np.isnan(merged.values)
+    for channel in np.flatnonzero(is_missing.any(axis=0)) if is_missing.any() else ():
         for times_s, values in parts:
             is_present = ~np.isnan(values[:, channel])
             present = merge_readings(Readings(times_s[is_present], values[is_present]))
