@@ -16,14 +16,14 @@ TRAINER = SimpleNamespace(hyperparameter_defaults={"rate": 0.1, "steps": 4, "is_
 
 def test_changes_take_the_types_of_the_defaults_and_none_removes_one():
     changes = {"rate": "1", "is_warm": "true", "kind": "007", "steps": None}
-    result = change_hyperparameters(TRAINER, {"steps": 8}, changes)
+    result = change_hyperparameters(TRAINER.hyperparameter_defaults, {"steps": 8}, changes)
     assert repr(result) == repr({"rate": 1.0, "is_warm": True, "kind": "007"})
 
 
 @pytest.mark.parametrize("changes", [{"rat": "1"}, {"steps": "1.5"}, {"rate": "fast"}, "rate=1"])
 def test_unknown_name_or_wrong_type_is_refused(changes):
     with pytest.raises(InputError, match="hyperparameter"):
-        change_hyperparameters(TRAINER, {}, changes)
+        change_hyperparameters(TRAINER.hyperparameter_defaults, {}, changes)
 
 
 @pytest.mark.parametrize("defaults", [3, {"Rate": 1}, {"rate": math.nan}, {"rate": [1]}])

@@ -8,11 +8,11 @@ from joulefed.coordinator.log.history import build_record, read_model
 from joulefed.coordinator.log.records import Control, Head, RoundEntry, View, encode_stored
 from joulefed.coordinator.log.summing import RoundSummer
 from joulefed.coordinator.state import rounds
+from joulefed.coordinator.state.outcomes import summarize_round
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.segments import build_registration, propose_segment
 from joulefed.learning.farm_weights import compute_farm_scales
 from joulefed.planner.quorum import compute_farm_fraction
-from joulefed.planner.types import RoundSpec
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.messages import Declare
 from joulefed.protocol.operator import RoundKind, RoundSummary
@@ -68,8 +68,8 @@ class MemoryLog:
         self.blobs[ref] = data
         return ref
 
-    def store_model(self, round_id, version, weights):
-        model = Model(round_id=round_id, version=version, layout=MODEL.layout, values=weights.tobytes())
+    def store_model(self, round_id, version, weights, layout=MODEL.layout):
+        model = Model(round_id=round_id, version=version, layout=layout, values=weights.tobytes())
         return self.store_blob(BlobKind.MODEL, round_id, model)
 
     async def read_blob(self, ref):
@@ -110,7 +110,7 @@ class MemoryLog:
         """Announce the next round `lead_s` before its opening."""
         self.now_s = self.entry.next_open_at_s - lead_s
         self.entry = entry = rounds.open_round(self.view, self.now_s, 0.0)
-        self.commit_fields(opened=RoundSpec(entry.round_id, entry.opened_at_s, entry.quorum, entry.settings))
+        self.commit_fields(opened=entry.build_spec())
 
     def assign_jobs(self, sensor_ids, sender=GATEWAY):
         """Poll until each of `sensor_ids` has a job."""
@@ -123,32 +123,37 @@ class MemoryLog:
 
     async def sum_updates(self):
         """Return the summer that an owner would have."""
-        summer = RoundSummer(self.read_blob, MODEL.layout, self.partition.update_sizes)
+        layouts = {model_id: model.specification.layout for model_id, model in self.control.models.items()}
+        summer = RoundSummer(self.read_blob, layouts, self.partition.update_sizes)
         for ref in self.partition.update_segments:
             summer.add_segment(ref)
         await summer.wait_until_summed()
         return summer
 
-    async def collect_sums(self, farm_count):
+    async def collect_sums(self, farm_count, model_id=0):
         summer = await self.sum_updates()
-        total, shares = await summer.summarize_sums()
+        total, shares = await summer.summarize_sums(model_id)
         (scales,) = compute_farm_scales([shares], farm_count, compute_farm_fraction)
-        total.merge(await summer.compute_correction(scales))
+        total.merge(await summer.compute_correction(model_id, scales))
         return total
 
     async def end_round(self, weight_error=0.0, **summary_changes):
         """Close and end the round. The parameters falsify the outcome, for tests of the audit."""
         self.entry = entry = rounds.close_round(self.view, self.now_s)
-        summary = replace(rounds.summarize_round(self.view, self.now_s), **summary_changes)
-        is_published, model = summary.phase is RoundPhase.PUBLISHED, entry.model
-        if is_published:
-            base = (await read_model(self.read_blob, model)).get_weights()
-            total = await self.collect_sums(summary.farm_count)
-            weights = total.compute_version(base) + np.float32(weight_error)
-            model = self.store_model(entry.round_id, summary.version, weights)
-        record = await build_record(self.read_blob, entry, summary, model, self.view.get_update_segments())
+        summary = replace(summarize_round(self.view, self.now_s), **summary_changes)
+        is_published = summary.phase is RoundPhase.PUBLISHED
+        for model_id, outcome in summary.get_outcomes().items():
+            if outcome.phase is RoundPhase.PUBLISHED:
+                state = entry.models[model_id]
+                base = await read_model(self.read_blob, state.blob)
+                total = await self.collect_sums(summary.farm_count, model_id)
+                weights = total.compute_version(base.get_weights()) + np.float32(weight_error)
+                blob = self.store_model(entry.round_id, outcome.version, weights, base.layout)
+                state = replace(state, version=outcome.version, blob=blob, trained_at_s=entry.opened_at_s)
+                entry = entry.replace_models(state)
+        record = await build_record(self.read_blob, entry, summary, self.view.get_update_segments())
         ref = self.store_blob(BlobKind.RECORD, entry.round_id, record)
-        self.entry = replace(entry, phase=summary.phase, version=summary.version, model=model, record=ref)
+        self.entry = replace(entry, phase=summary.phase, record=ref)
         self.partition.planner.learn_round(is_published, self.now_s)
         self.commit_fields(ended=RoundEnd(is_published, self.now_s))
         checkpoint = self.partition.build_checkpoint(None, 0)

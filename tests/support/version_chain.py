@@ -1,15 +1,16 @@
 """A chain of versions in memory, each from a random update of every block."""
 
-from types import SimpleNamespace
-
 import numpy as np
+from msgspec.structs import replace
 
 from joulefed.coordinator.log.formats import Model
-from joulefed.coordinator.log.records import encode_stored
+from joulefed.coordinator.log.records import Control, View, encode_stored
 from joulefed.coordinator.log.versions import VersionReader
+from joulefed.coordinator.state.rounds import build_initial_round
 from joulefed.learning.aggregation import Accumulator
 from joulefed.learning.steps import compute_version
 from joulefed.learning.tensors import get_table
+from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.storage.blobs import compute_digest
 from joulefed.storage.refs import BlobKind, BlobRef
 from tests.faults.checker.steps import round_step
@@ -27,9 +28,19 @@ class VersionChain:
 
     @property
     def view(self):
-        entry = SimpleNamespace(model=self.refs[-1], version=len(self.refs) - 1)
-        control = SimpleNamespace(model=self, pruned_round_id=min(ref.round_id for ref in self.blobs))
-        return SimpleNamespace(round=entry, control=control)
+        settings = RoundSettings(quorum=1)
+        layout = self.layout
+        model = ModelSettings(
+            parameter_count=layout.block_count * layout.block_size, block_size=layout.block_size
+        )
+        control = Control(partition_count=1, model=model, settings=settings, is_paused=False)
+        entry = build_initial_round(settings, self.refs[-1], self.refs[-1], 0.0)
+        return View(
+            revisions={},
+            round=replace(entry, version=len(self.refs) - 1),
+            control=replace(control, pruned_round_id=min(ref.round_id for ref in self.blobs)),
+            heads=[],
+        )
 
     async def read_blob(self, ref):
         return self.blobs[ref]

@@ -2,14 +2,15 @@
 
 import asyncio
 import multiprocessing
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from itertools import pairwise
 
 import msgspec
 from msgspec.structs import astuple, replace
 
-from joulefed.audit.log_checks import ExpiredPayloadError, LogChecker, LoggedUpdates
+from joulefed.audit.log_checks import ExpiredPayloadError, LogChecker
 from joulefed.audit.version_checks import check_record, recompute_version
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
@@ -19,6 +20,7 @@ from joulefed.coordinator.log.records import View, decode_stored
 from joulefed.coordinator.log.versions import VersionReader
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol import endpoints
+from joulefed.protocol.models import DEFAULT_MODEL_ID
 from joulefed.protocol.operator import BlobQuery, Parameters
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.runtime.limits import count_cores
@@ -38,7 +40,7 @@ class AuditReport(msgspec.Struct, frozen=True):
     update_count: int = 0
     oldest_round_id: int | None = None  # Of the rounds whose decisions were checked.
     recomputed_count: int = 0  # Of versions.
-    oldest_recomputed_version: int | None = None
+    oldest_recomputed_version: int | None = None  # Of model 0.
     skipped_count: int = 0  # Of versions whose payloads have expired, or whose predecessor is pruned.
 
     @classmethod
@@ -167,43 +169,47 @@ async def _audit_rounds(
     first_round_id = max(
         [await checker.check_partition(index, round_ids) for index in range(len(view.heads))]
     )
-    versions = VersionReader(read_blob)
+    readers: defaultdict[int, VersionReader] = defaultdict(lambda: VersionReader(read_blob))  # By model id.
     reports = [AuditReport(0, len(checker.violations), checker.violations)]
     for previous, record in pairwise(selected):
         if record.summary.round_id >= first_round_id:
-            updates = checker.updates[record.summary.round_id]
-            reports.append(await _audit_record(read_blob, versions, view, previous, record, updates))
+            reports.append(await _audit_record(read_blob, readers, view, previous, record, checker))
     return AuditReport.merge_reports(reports)
 
 
 async def _audit_record(
     read_blob: BlobReader,
-    versions: VersionReader,
+    readers: Mapping[int, VersionReader],
     view: View,
     previous: RoundRecord,
     record: RoundRecord,
-    updates: LoggedUpdates,
+    checker: LogChecker,
 ) -> AuditReport:
     summary = record.summary
-    violations = check_record(previous, record, updates)
-    is_published = summary.phase is RoundPhase.PUBLISHED
-    is_equal = None
-    if is_published:
-        is_equal = await recompute_version(read_blob, versions, view, previous, record, updates)
-    if is_equal is False:
-        violations.append(
-            f"round {summary.round_id}: saved: version {summary.version} differs from its recomputation"
+    updates = checker.updates[summary.round_id]
+    segments = checker.update_segments[summary.round_id].values()
+    violations = check_record(view.control, previous, record, updates, segments)
+    published = [item for item in summary.get_outcomes().values() if item.phase is RoundPhase.PUBLISHED]
+    recomputed_versions = {}  # By model id.
+    for outcome in published:
+        model_id = outcome.model_id
+        is_equal = await recompute_version(
+            read_blob, readers[model_id], view, previous, record, outcome, updates[model_id]
         )
-    is_recomputed = is_equal is not None
+        if is_equal is not None:
+            recomputed_versions[model_id] = outcome.version
+        if is_equal is False:
+            subject = f"version {outcome.version}" + f" of model {outcome.name!r}" * bool(summary.models)
+            violations.append(f"round {summary.round_id}: saved: {subject} differs from its recomputation")
     return AuditReport(
         round_count=1,
         violation_count=len(violations),
         violations=violations,
-        update_count=updates.count,
+        update_count=sum(item.count for item in updates.values()),
         oldest_round_id=summary.round_id,
-        recomputed_count=int(is_recomputed),
-        oldest_recomputed_version=summary.version if is_recomputed else None,
-        skipped_count=int(is_published and not is_recomputed),
+        recomputed_count=len(recomputed_versions),
+        oldest_recomputed_version=recomputed_versions.get(DEFAULT_MODEL_ID),
+        skipped_count=len(published) - len(recomputed_versions),
     )
 
 

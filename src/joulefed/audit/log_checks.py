@@ -1,14 +1,20 @@
 """Checks of one partition's log: budgets, capacities, and the admission of each update."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import takewhile
 
 import numpy as np
 
 from joulefed.coordinator.log.blob_cache import cache_blobs
-from joulefed.coordinator.log.formats import BlobReader, Checkpoint, RoundRecord, Segment, StoredSegment
+from joulefed.coordinator.log.formats import (
+    AcceptedBatch,
+    BlobReader,
+    Checkpoint,
+    RoundRecord,
+    StoredSegment,
+)
 from joulefed.coordinator.log.payloads import read_batches
 from joulefed.coordinator.log.records import Exclusion, View, decode_stored
 from joulefed.coordinator.log.replay import list_log
@@ -18,7 +24,9 @@ from joulefed.learning.block_sums import BatchDecoder
 from joulefed.learning.farm_weights import PartitionAccumulator
 from joulefed.learning.validation import find_batch_errors
 from joulefed.planner.ledger.guard import BudgetViolationError, check_plan
+from joulefed.protocol.models import get_model_index
 from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.settings import RoundSettings
 from joulefed.storage.refs import BlobKind, BlobRef
 
 
@@ -28,7 +36,7 @@ class ExpiredPayloadError(JoulefedError):
 
 @dataclass
 class LoggedUpdates:
-    """The updates that the logs hold for one round."""
+    """The updates that the logs hold for one model in one round."""
 
     count: int = 0
     has_payloads: bool = True  # Otherwise the sums in `parts` are incomplete.
@@ -44,7 +52,14 @@ class LogChecker:
         self._read_blob = read_blob
         self._view = view
         self._records = records
-        self.updates: defaultdict[int, LoggedUpdates] = defaultdict(LoggedUpdates)  # By round id.
+        # By round id, then model id.
+        self.updates: defaultdict[int, defaultdict[int, LoggedUpdates]] = defaultdict(
+            lambda: defaultdict(LoggedUpdates)
+        )
+        # By round id, then partition: the last segment with updates.
+        self.update_segments: defaultdict[int, dict[int, BlobRef]] = defaultdict(
+            dict
+        )  # The last, by partition.
         self.violations: list[str] = []
 
     async def check_partition(self, index: int, round_ids: range) -> int:
@@ -81,7 +96,7 @@ class LogChecker:
                 segment = decode_stored(await read_blob(ref), StoredSegment)
                 causes = self._check_segment(partition, segment)
                 if segment.batches:
-                    causes += await self._add_updates(partition, segment, ref)
+                    causes += await self._add_updates(segment, ref)
                 location = (
                     f"round {ref.round_id}, partition {index}, segment {partition.position.sequence + 1}"
                 )
@@ -89,23 +104,50 @@ class LogChecker:
                 partition.apply_segment(segment, ref)
         return first_round_id
 
-    async def _add_updates(self, partition: Partition, stored: StoredSegment, ref: BlobRef) -> list[str]:
+    async def _add_updates(self, stored: StoredSegment, ref: BlobRef) -> list[str]:
         """Count and sum the batches of `stored`, and return what is wrong with their content."""
+        self.update_segments[stored.round_id][ref.partition] = ref
         updates = self.updates[stored.round_id]
-        updates.count += sum(len(accepted.sensors) for accepted in stored.batches)
-        earlier = updates.parts.get(ref.partition)
-        accumulator = earlier[1] if earlier else PartitionAccumulator(partition.layout)
-        updates.parts[ref.partition] = (ref, accumulator)
+        for item in stored.batches:
+            updates[item.model_id].count += len(item.sensors)
+        model_ids = sorted({item.model_id for item in stored.batches})
         try:
             segment = await read_batches(self._read_payload, ref.partition, stored)
         except ExpiredPayloadError:
-            updates.has_payloads = False
+            for model_id in model_ids:
+                updates[model_id].has_payloads = False
             return []
-        decoder = BatchDecoder(partition.layout)
-        causes = self._check_contents(partition, segment, decoder)
-        for accepted in segment.batches:
-            accumulator.add_batch(accepted.farm, accepted.batch, decoder.take_sums(accepted.batch))
+        causes = []
+        for model_id in model_ids:
+            basis = self._find_basis(stored.round_id, model_id)
+            if basis is None:
+                causes.append(f"whole: a batch of model {model_id}, which was not due, was accepted")
+                continue
+            model = self._view.control.models[model_id]
+            if model.is_deleted:  # With its versions went the description of its tensors.
+                continue
+            layout = model.specification.layout
+            batches = [accepted for accepted in segment.batches if accepted.model_id == model_id]
+            decoder = BatchDecoder(layout)
+            causes += self._check_contents(stored.round_id, batches, *basis, decoder)
+            earlier = updates[model_id].parts.get(ref.partition)
+            accumulator = earlier[1] if earlier else PartitionAccumulator(layout)
+            updates[model_id].parts[ref.partition] = (ref, accumulator)
+            for accepted in batches:
+                accumulator.add_batch(accepted.farm, accepted.batch, decoder.take_sums(accepted.batch))
         return causes
+
+    def _find_basis(self, round_id: int, model_id: int) -> tuple[int, RoundSettings] | None:
+        """Return the model's base version and settings in the round, unless the round did not train it."""
+        record = self._records.get(round_id)
+        if record is None:
+            state = self._view.round.models.get(model_id)
+            is_due = state is not None and (state.is_due or round_id != self._view.round.round_id)
+            return (state.version, state.settings) if state and is_due else None
+        outcome = record.summary.get_outcomes().get(model_id)
+        if outcome is None or outcome.phase is None:
+            return None
+        return outcome.version - (outcome.phase is RoundPhase.PUBLISHED), record.models[model_id].settings
 
     async def _read_payload(self, ref: BlobRef) -> bytes:
         if self._view.is_expired(ref):
@@ -162,24 +204,35 @@ class LogChecker:
         if len(set(sensors)) != len(sensors) or not partition.receipts.keys().isdisjoint(sensors):
             causes.append("saved: a sensor's update was accepted twice")
         senders = [accepted.gateway for accepted in segment.batches for _ in accepted.sensors]
-        if min(senders) < 0 or not partition.ledger.find_jobs_at(np.array(sensors), np.array(senders)).all():
+        models = [
+            get_model_index(accepted.model_id) for accepted in segment.batches for _ in accepted.sensors
+        ]
+        if (
+            min(senders) < 0
+            or not partition.ledger.find_jobs_at(*map(np.array, (sensors, senders, models))).all()
+        ):
             causes.append("whole: an update was accepted without a job on its gateway")
         return causes
 
-    def _check_contents(self, partition: Partition, segment: Segment, decoder: BatchDecoder) -> list[str]:
-        if partition.spec is None:
-            return []
+    def _check_contents(
+        self,
+        round_id: int,
+        accepted_batches: Sequence[AcceptedBatch],
+        base_version: int,
+        settings: RoundSettings,
+        decoder: BatchDecoder,
+    ) -> list[str]:
+        """`accepted_batches` are of one model."""
         causes = []
-        record, settings = self._records.get(segment.round_id), partition.spec.settings
-        base_version = self._view.round.version
-        if record is not None:
-            base_version = record.summary.version - (record.summary.phase is RoundPhase.PUBLISHED)
-        for accepted in segment.batches:
-            if (accepted.batch.round_id, accepted.batch.base_version) != (segment.round_id, base_version):
+        model_id = accepted_batches[0].model_id
+        batches = [accepted.batch for accepted in accepted_batches]
+        for batch in batches:
+            if (batch.round_id, batch.model_id, batch.base_version) != (round_id, model_id, base_version):
                 causes.append("whole: a batch of another round or base version was accepted")
-            if accepted.batch.precision_bits < settings.precision_bits:
+            if batch.precision_bits < settings.precision_bits:
                 causes.append(f"whole: a batch below precision_bits={settings.precision_bits} was accepted")
-        batches = [accepted.batch for accepted in segment.batches]
-        errors = find_batch_errors(batches, self._view.control.model, settings, decoder)
+        errors = find_batch_errors(
+            batches, self._view.control.models[model_id].specification, settings, decoder
+        )
         causes += [f"whole: an invalid batch was accepted: {error}" for error in errors.values()]
         return causes

@@ -27,7 +27,7 @@ GROUP_HELP = {
     "farm": "Exclude a farm from training, and admit it again.",
     "fleet": "Inspect and export the running fleet.",
     "gateway": "Enroll and run gateways.",
-    "model": "Export, apply and roll back the model.",
+    "model": "Add, promote, retire, export and roll back models.",
     "observations": "Manage the scouting results on a gateway.",
     "readings": "Manage the sensors' readings on a gateway.",
     "replica": "Add and remove replicas.",

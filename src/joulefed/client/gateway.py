@@ -36,7 +36,7 @@ RECONNECT_DELAY_S = 2.0
 CONNECT_DEFERRED_ERROR = "the cluster answers, but does not admit this gateway yet"
 HEADER_BYTES = 100  # Of the frame, the TLS record and the packet.
 TLS_RECORD_BYTES = 2**14  # Nothing of a large reply is readable before this much has arrived.
-_READ_TYPES = (messages.WatchRound, messages.FetchModel)
+_READ_TYPES = (messages.WatchRound, messages.FetchModel, messages.FetchCatalog)
 
 
 class RequestRejectedError(JoulefedError):
@@ -98,6 +98,8 @@ class GatewayClient(AsyncClosable, StreamObserver):
     async def send_request(self, request: messages.WatchRound) -> messages.RoundChanged: ...
     @overload
     async def send_request(self, request: messages.FetchModel) -> messages.ModelBlocks: ...
+    @overload
+    async def send_request(self, request: messages.FetchCatalog) -> messages.Catalog: ...
     async def send_request(self, request: Request) -> Reply:
         """Return the final reply, however long that takes, or raise `RequestRejectedError`."""
         self._request_count += 1

@@ -20,6 +20,7 @@ from joulefed.membership_cache import MembershipCache
 from joulefed.protocol import endpoints, operator
 from joulefed.protocol.endpoints import Endpoint, ParametersT, ResultT
 from joulefed.protocol.membership import Membership, MemberState, ReplicaAddress
+from joulefed.protocol.models import DEFAULT_MODEL_NAME, Trial
 from joulefed.protocol.operator import ClusterStatus, Parameters
 from joulefed.protocol.settings import ModelLayout
 from joulefed.runtime.closing import AsyncClosable
@@ -230,13 +231,13 @@ class OperatorClient(AsyncClosable):
             await asyncio.sleep(2 * POLL_INTERVAL_S)
 
     async def list_rounds(
-        self, limit: int = 20, before_round_id: int | None = None
+        self, limit: int = 20, before_round_id: int | None = None, name: str | None = None
     ) -> list[operator.RoundSummary]:
-        """Return up to `limit` ended rounds, newest first."""
+        """Return up to `limit` ended rounds, newest first. With `name`, they are that model's."""
         rounds: list[operator.RoundSummary] = []
         while len(rounds) < limit:
             query = operator.RoundsQuery(
-                min(limit - len(rounds), operator.MAX_ROUNDS_PER_PAGE), before_round_id
+                min(limit - len(rounds), operator.MAX_ROUNDS_PER_PAGE), before_round_id, name
             )
             page = (await self.call_endpoint(endpoints.ROUNDS, query)).rounds
             rounds += page
@@ -245,13 +246,16 @@ class OperatorClient(AsyncClosable):
             before_round_id = page[-1].round_id
         return rounds
 
-    async def fetch_model(self, version: int | None = None) -> tuple[int, "Values"]:
+    async def fetch_model(
+        self, version: int | None = None, name: str = DEFAULT_MODEL_NAME
+    ) -> tuple[int, "Values"]:
         """Return a version's number and its read-only weights of shape (block_count, block_size)."""
         import numpy as np  # Here, because the import would add 0.1 s to every command.
 
-        content = await self.call_endpoint(endpoints.MODEL, operator.ModelQuery(version))
+        content = await self.call_endpoint(endpoints.MODEL, operator.ModelQuery(version, name=name))
         model = msgspec.msgpack.decode(content, type=_ModelReply)
-        self._min_version = max(self._min_version, model.version)
+        if name == DEFAULT_MODEL_NAME:
+            self._min_version = max(self._min_version, model.version)
         return model.version, np.frombuffer(model.values, "<f4").reshape(model.layout.block_count, -1)
 
     async def get_fleet(self) -> operator.Fleet:
@@ -309,23 +313,46 @@ class OperatorClient(AsyncClosable):
         """Open rounds again: after `open_after_s`, or by default when the sensors next wake."""
         return await self.call_endpoint(endpoints.RESUME, operator.Resumption(open_after_s))
 
-    async def update_settings(self, changes: Mapping[str, Any]) -> ClusterStatus:
-        return await self.call_endpoint(endpoints.SETTINGS, operator.SettingsChange(dict(changes)))
+    async def update_settings(
+        self, changes: Mapping[str, Any], name: str = DEFAULT_MODEL_NAME
+    ) -> ClusterStatus:
+        return await self.call_endpoint(endpoints.SETTINGS, operator.SettingsChange(dict(changes), name=name))
 
-    async def roll_back_model(self, version: int, is_pinned: bool = False) -> ClusterStatus:
+    async def add_model(self, model: operator.NewModel) -> ClusterStatus:
+        """`joulefed.deployment.new_model.build_new_model` makes `model` from a trainer."""
+        return await self.call_endpoint(endpoints.ADD_MODEL, model)
+
+    async def set_trial(self, name: str, trial: Trial | None = None) -> ClusterStatus:
+        return await self.call_endpoint(endpoints.TRIAL, operator.TrialChoice(name, trial))
+
+    async def promote_model(self, name: str) -> ClusterStatus:
+        return await self.call_endpoint(endpoints.PROMOTE, operator.NamedModel(name))
+
+    async def demote_model(self, name: str) -> ClusterStatus:
+        return await self.call_endpoint(endpoints.DEMOTE, operator.NamedModel(name))
+
+    async def retire_model(self, name: str) -> ClusterStatus:
+        return await self.call_endpoint(endpoints.RETIRE, operator.NamedModel(name))
+
+    async def compare_models(self) -> list[operator.ModelComparison]:
+        return (await self.call_endpoint(endpoints.MODEL_COMPARISONS, Parameters())).comparisons
+
+    async def roll_back_model(
+        self, version: int, is_pinned: bool = False, name: str = DEFAULT_MODEL_NAME
+    ) -> ClusterStatus:
         """Republish `version` as the next version, once no round is in progress."""
-        await self.fetch_model(version)  # Refuses an unknown version before the wait.
-        newest_version = (await self._wait_for_gap()).model_version
+        await self.fetch_model(version, name)  # Refuses an unknown version before the wait.
+        newest_version = (await self._wait_for_gap()).get_model(name).version
         status = await self.call_endpoint(
-            endpoints.ROLLBACK, operator.Rollback(version, newest_version, is_pinned)
+            endpoints.ROLLBACK, operator.Rollback(version, newest_version, is_pinned, name=name)
         )
         return replace(status, rollback_version=newest_version + 1)  # Replicas of 0.3.0 omit it.
 
-    async def unpin_model(self) -> ClusterStatus:
-        return await self.call_endpoint(endpoints.UNPIN, operator.Parameters())
+    async def unpin_model(self, name: str = DEFAULT_MODEL_NAME) -> ClusterStatus:
+        return await self.call_endpoint(endpoints.UNPIN, operator.ModelChoice(name=name))
 
-    async def prune_models(self, before_version: int) -> ClusterStatus:
-        return await self.call_endpoint(endpoints.PRUNE, operator.VersionChoice(before_version))
+    async def prune_models(self, before_version: int, name: str = DEFAULT_MODEL_NAME) -> ClusterStatus:
+        return await self.call_endpoint(endpoints.PRUNE, operator.VersionChoice(before_version, name=name))
 
     async def revoke_certificates(self, serials: Iterable[str], is_complete: bool = False) -> ClusterStatus:
         """`is_complete` states that the cluster now has every revocation, which a restored one waits for."""

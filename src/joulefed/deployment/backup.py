@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+from collections.abc import AsyncIterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -10,15 +11,16 @@ from msgspec.structs import asdict, replace
 from joulefed.audit.auditor import RemoteLog
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ReplicaConfig
+from joulefed.coordinator.log.catalog import ModelEntry, Retention
 from joulefed.coordinator.log.formats import BlobReader, Model, RoundRecord
 from joulefed.coordinator.log.history import (
-    find_record,
+    find_version,
     iterate_records,
     read_record,
     read_restored_key_ids,
     read_restored_serials,
 )
-from joulefed.coordinator.log.records import BackupView, Control, View, decode_stored, encode_stored
+from joulefed.coordinator.log.records import BackupView, View, decode_stored, encode_stored
 from joulefed.coordinator.log.restoration import BACKUP_VIEW_FILE_NAME
 from joulefed.errors import InputError, translate_errors
 from joulefed.runtime.fsync import replace_file
@@ -121,51 +123,71 @@ def _raise_unless_damage(error: BaseException | None) -> None:
 
 async def _keep_earlier_versions(read_blob: BlobReader, view: View, directory: Path) -> View:
     """Return `view` without any pruning since the last backup in `directory`, which has those versions."""
+    previous = None
     try:
         previous = read_manifest(directory)
     except InputError as error:
         if not (directory / MANIFEST_FILE_NAME).exists():
             return view
         _raise_unless_damage(error.__cause__)
-        control = replace(view.control, pruned_round_id=0, oldest_version=0)  # Only the files can tell.
-        return replace(view, control=await _omit_lost_versions(read_blob, view, control, directory))
-    control = replace(
-        view.control,
-        pruned_round_id=min(view.control.pruned_round_id, previous.control.pruned_round_id),
-        oldest_version=min(view.control.oldest_version, previous.control.oldest_version),
-    )
-    if control == view.control:
-        return view
+    retentions = {}
+    for model_id, model in view.control.models.items():
+        current = view.control.get_retention(model_id)
+        kept = Retention(0, model.first_version)  # Without a manifest, only the files can tell.
+        if model.is_deleted or (previous is not None and model_id not in previous.control.models):
+            continue
+        if previous is not None:
+            kept = Retention._make(map(min, current, previous.control.get_retention(model_id)))
+            if kept == current:
+                continue
+            await _require_overlap(read_blob, view, model, previous.round.models[model_id].version, directory)
+        retentions[model_id] = await _omit_lost_versions(read_blob, view, model, kept, directory)
+    return replace(view, control=view.control.replace_retentions(retentions)) if retentions else view
+
+
+async def _require_overlap(
+    read_blob: BlobReader, view: View, model: ModelEntry, backed_up_version: int, directory: Path
+) -> None:
     # A restore skips numbers, so only the records show which version precedes the oldest one.
-    newest_pruned = await find_record(
-        read_blob, view.round.record, lambda summary: summary.version >= view.control.oldest_version
-    )
-    if newest_pruned and newest_pruned.summary.version > previous.round.version:
+    newest_pruned = await find_version(read_blob, view, model.model_id, model.oldest_version - 1)
+    if newest_pruned and newest_pruned[0] > backed_up_version:
+        subject = f" of model {model.name!r}" * bool(view.control.added_models)
         raise InputError(
-            f"{directory} ends at version {previous.round.version}, and the cluster has pruned the versions "
-            f"before {view.control.oldest_version}: choose another directory"
+            f"{directory} ends at version {backed_up_version}{subject}, and the cluster has pruned the "
+            f"versions before {model.oldest_version}: choose another directory"
         )
-    return replace(view, control=await _omit_lost_versions(read_blob, view, control, directory))
 
 
-async def _omit_lost_versions(read_blob: BlobReader, view: View, kept: Control, directory: Path) -> Control:
-    """Return `kept`, pruned to the first full copy after any model that the cluster and `directory` lack."""
-    store, intact = LocalBlobStore(directory, 0), view.control
-    async for record in iterate_records(read_blob, await read_record(read_blob, view.round.record)):
-        if record.model.round_id < kept.pruned_round_id:
+async def _omit_lost_versions(
+    read_blob: BlobReader, view: View, model: ModelEntry, kept: Retention, directory: Path
+) -> Retention:
+    """Return `kept`, pruned to the first full copy after any blob that the cluster and `directory` lack."""
+    store = LocalBlobStore(directory, 0)
+    intact = current = view.control.get_retention(model.model_id)
+    async for ref in _iterate_blobs(read_blob, view, model):
+        if ref.round_id < kept.round_id:
             break
-        if record.model.round_id < view.control.pruned_round_id:
+        if ref.round_id < current.round_id:
             try:
-                model = decode_stored(store.read_blob(record.model), Model)
+                stored = decode_stored(store.read_blob(ref), Model)
             except BlobNotFoundError:
                 return intact
             except OSError as error:
                 _raise_unless_damage(error)
                 return intact
-            if model.values:
-                oldest_version = max(model.version, kept.oldest_version)
-                intact = replace(kept, pruned_round_id=model.round_id, oldest_version=oldest_version)
+            if stored.values:
+                intact = Retention(stored.round_id, max(stored.version, kept.oldest_version))
     return kept
+
+
+async def _iterate_blobs(read_blob: BlobReader, view: View, model: ModelEntry) -> AsyncIterator[BlobRef]:
+    """Yield the blobs of the model's versions, newest first, some of them repeatedly."""
+    async for record in iterate_records(read_blob, await read_record(read_blob, view.round.record)):
+        if model.model_id not in record.models:
+            break
+        yield record.models[model.model_id].blob
+    if model.first_blob is not None:
+        yield model.first_blob
 
 
 def _list_previous_records(directory: Path) -> list[BlobRef]:
@@ -199,13 +221,25 @@ async def _copy_history(read_blob: BlobReader, view: View, directory: Path) -> s
         store.write_blob(ref, data)
         return data
 
+    copied_blobs: dict[int, BlobRef] = {}  # By model id: the last one.
+
+    async def copy_version(model_id: int, ref: BlobRef) -> None:
+        if (
+            ref != copied_blobs.get(model_id)
+            and ref.round_id >= view.control.get_retention(model_id).round_id
+        ):
+            await copy_blob(ref)
+        copied_blobs[model_id] = ref
+
     record_refs = set()
-    copied_model = None
     record_ref: BlobRef | None = view.round.record
     while record_ref is not None:
         record_refs.add(record_ref)
         record = decode_stored(await copy_blob(record_ref), RoundRecord)
-        if record.model != copied_model and record.model.round_id >= view.control.pruned_round_id:
-            await copy_blob(record.model)
-        record_ref, copied_model = record.previous, record.model
+        for model_id, state in record.models.items():
+            await copy_version(model_id, state.blob)
+        record_ref = record.previous
+    for model_id, model in view.control.models.items():
+        if model.first_blob is not None:
+            await copy_version(model_id, model.first_blob)
     return record_refs

@@ -26,11 +26,13 @@ def get_hyperparameter_defaults(trainer: object) -> Hyperparameters | None:
         raise InputError(f"hyperparameter_defaults={defaults!r} is invalid: {error}") from error
 
 
-def change_hyperparameters(trainer: object, current: Hyperparameters, changes: object) -> Hyperparameters:
+def change_hyperparameters(
+    defaults: Hyperparameters | None, current: Hyperparameters, changes: object
+) -> Hyperparameters:
     """Return `current` with `changes`, each converted to the type of its default. None removes one."""
     if not isinstance(changes, dict):
         raise InputError(f"hyperparameters={changes!r} is not a table; set hyperparameters.NAME=VALUE")
-    defaults = get_hyperparameter_defaults(trainer) or {}
+    defaults = defaults or {}
     result = dict(current)
     for name, value in changes.items():
         if value is None and (name in defaults or name in current):

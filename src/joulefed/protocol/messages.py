@@ -594,7 +594,7 @@ class Retry(Message, frozen=True):
     owner: str | None = None  # The partition's owner in the replying worker's view.
 
 
-Request = Connect | Declare | CheckIns | Batch | RequestUpload | WatchRound | FetchModel
+Request = Connect | Declare | CheckIns | Batch | RequestUpload | WatchRound | FetchModel | FetchCatalog
 BatchReply = Accepted | Refused | Expired
 Reply = (
     Connected

@@ -7,7 +7,18 @@ import msgspec
 from msgspec import Meta
 
 from joulefed.protocol.fields import Count, Counter, Name, NonNegative
+from joulefed.protocol.hyperparameters import Hyperparameters
 from joulefed.protocol.membership import MAX_PORT, REPLICA_NAME_PATTERN, MemberState, PartitionCount
+from joulefed.protocol.models import (
+    DEFAULT_LABEL_KIND,
+    DEFAULT_MODEL_ID,
+    DEFAULT_MODEL_NAME,
+    LabelKind,
+    ModelFault,
+    ModelName,
+    ModelRole,
+    Trial,
+)
 from joulefed.protocol.outcomes import LabelPolicy, RoundPhase
 from joulefed.protocol.quality import Quality
 from joulefed.protocol.settings import ModelSettings, RoundSettings
@@ -36,6 +47,7 @@ class Command(msgspec.Struct, frozen=True):
 class RoundsQuery(Parameters, frozen=True):
     limit: Annotated[int, Meta(ge=1, le=MAX_ROUNDS_PER_PAGE)] = 20
     before_round_id: Counter | None = None
+    name: ModelName | None = None  # Lists only the rounds of this model, with its own figures.
 
 
 class RoundQuery(Parameters, frozen=True):
@@ -47,7 +59,29 @@ class LedgerQuery(Parameters, frozen=True):
     partition: Count
 
 
-class ModelQuery(Parameters, frozen=True):
+class ModelChoice(Parameters, frozen=True, kw_only=True):
+    name: ModelName = DEFAULT_MODEL_NAME
+
+
+class NamedModel(Parameters, frozen=True):
+    name: ModelName
+
+
+class TrialChoice(NamedModel, frozen=True):
+    trial: Trial | None = None  # Default: every farm.
+
+
+class NewModel(TrialChoice, frozen=True, kw_only=True):
+    specification: ModelSettings
+    weights: bytes  # Its first version: float32, little-endian.
+    settings: dict[str, Any]  # Its own round settings, with at least `quorum`.
+    label_kind: LabelKind = DEFAULT_LABEL_KIND
+    # These two are the trainer's.
+    channel_names: Annotated[tuple[Name, ...], Meta(max_length=256)] = ()
+    hyperparameter_defaults: Hyperparameters | None = None
+
+
+class ModelQuery(ModelChoice, frozen=True):
     version: Counter | None = None  # Default: the newest.
 
 
@@ -80,11 +114,11 @@ class Resumption(Parameters, frozen=True):
     open_after_s: NonNegative | None = None  # Default: when the sensors next wake.
 
 
-class SettingsChange(Parameters, frozen=True):
+class SettingsChange(ModelChoice, frozen=True):
     changes: dict[str, Any]
 
 
-class VersionChoice(Parameters, frozen=True):
+class VersionChoice(ModelChoice, frozen=True):
     version: Counter
 
 
@@ -170,8 +204,31 @@ class Stall(Result, frozen=True, kw_only=True):
     duration_s: float
 
 
+class ModelOutcome(Result, frozen=True, kw_only=True):
+    """One model's part in an ended round. The fields after `name` mean the same as in `RoundSummary`."""
+
+    model_id: int
+    name: str
+    version: int
+    phase: RoundPhase | None = None  # None if the round neither trained nor republished the model.
+    quorum: int = 0
+    is_quorum_lowered: bool = False
+    assigned_count: int = 0
+    offload_count: int = 0
+    update_count: int = 0
+    abandon_reason: AbandonReason | None = None
+    source_version: int | None = None
+    validation: VersionScore | None = None
+
+
+_OUTCOME_FIELDS = ModelOutcome.__struct_fields__[2:]
+
+
 class RoundSummary(Result, frozen=True, kw_only=True):
-    """An ended round. Delays count from its opening."""
+    """An ended round. Delays count from its opening.
+
+    With several models, it is published if any of them is, counts are totals, and versions are model 0's.
+    """
 
     round_id: int
     kind: RoundKind
@@ -195,6 +252,30 @@ class RoundSummary(Result, frozen=True, kw_only=True):
     stalls: tuple[Stall, ...] = ()  # Until the close.
     owners: tuple[str | None, ...] = ()  # By partition, at the end of a training round.
     validation: VersionScore | None = None  # Of a published `version`. Later records store it.
+    models: tuple[ModelOutcome, ...] = ()  # Every model. Empty while model 0 is the only one.
+
+    def get_outcomes(self) -> dict[int, ModelOutcome]:
+        """Return every model's outcome, by model id."""
+        if self.models:
+            return {outcome.model_id: outcome for outcome in self.models}
+        fields = {name: getattr(self, name) for name in _OUTCOME_FIELDS}
+        return {DEFAULT_MODEL_ID: ModelOutcome(model_id=DEFAULT_MODEL_ID, name=DEFAULT_MODEL_NAME, **fields)}
+
+    def select_model(self, model_id: int) -> "RoundSummary | None":
+        """Return the summary as if the model were the only one, or None if it had no part in the round."""
+        outcome = self.get_outcomes().get(model_id)
+        if outcome is None or outcome.phase is None:
+            return None
+        is_published = outcome.phase is RoundPhase.PUBLISHED
+        return msgspec.structs.replace(
+            self,
+            **{name: getattr(outcome, name) for name in _OUTCOME_FIELDS},
+            publish_delay_s=self.publish_delay_s if is_published else None,
+            is_deadline_missed=self.is_deadline_missed or not is_published,
+            quality=self.quality if model_id == DEFAULT_MODEL_ID else None,
+            models=(),
+        )
+
     slow_replicas: tuple[SlowReplica, ...] = ()  # At the end of a training round.
 
 
@@ -272,7 +353,42 @@ class ReplicaStatus(Result, frozen=True):
     is_voter: bool = True  # Whether it runs an etcd member.
 
 
+class ModelStatus(Result, frozen=True, kw_only=True):
+    model_id: int
+    name: str
+    role: ModelRole
+    label_kind: str
+    trial: Trial | None  # The farms that train it; None for all.
+    version: int  # The newest.
+    oldest_version: int
+    quorum: int  # In the newest round; 0 if that does not train it.
+    update_count: int
+    training: TrainingState
+    settings: RoundSettings  # Of the next round.
+    specification: ModelSettings
+    channel_names: tuple[str, ...]  # Empty for model 0.
+
+
+class ModelComparison(Result, frozen=True, kw_only=True):
+    """A candidate against the serving model of its kind. Each farm scored both on the same labels."""
+
+    name: str
+    serving_name: str
+    version: int  # The highest that a farm has scored.
+    loss: float
+    loss_change: float  # Negative if the candidate is better.
+    standard_error: float | None  # Of `loss_change`, between the farms. None for one farm.
+    label_count: int
+    farm_count: int
+
+
+class ModelComparisons(Result, frozen=True):
+    comparisons: list[ModelComparison]
+
+
 class ClusterStatus(Result, frozen=True, kw_only=True):
+    """`quorum` and the counts are totals over the models. Other fields outside `models` are model 0's."""
+
     leader: str | None
     round_id: int
     model_version: int
@@ -300,6 +416,34 @@ class ClusterStatus(Result, frozen=True, kw_only=True):
     rollback_version: int | None = None  # Only in the reply to a rollback: the version that it published.
     training: TrainingState = TrainingState()
     needs_validation: bool = False  # True for a custom model, which is unvalidated without a best version.
+    models: tuple[ModelStatus, ...] = ()  # Including the retired ones. Empty before release 0.5.0.
+
+    def list_models(self) -> tuple[ModelStatus, ...]:
+        return self.models or (self._describe_only_model(),)
+
+    def list_active_models(self) -> list[ModelStatus]:
+        return [model for model in self.list_models() if model.role is not ModelRole.RETIRED]
+
+    def get_model(self, name: str) -> ModelStatus:
+        return {model.name: model for model in self.list_models()}[name]
+
+    def _describe_only_model(self) -> ModelStatus:
+        return ModelStatus(
+            model_id=DEFAULT_MODEL_ID,
+            name=DEFAULT_MODEL_NAME,
+            role=ModelRole.SERVING,
+            label_kind=DEFAULT_LABEL_KIND,
+            trial=None,
+            version=self.model_version,
+            oldest_version=0,
+            quorum=self.quorum,
+            update_count=self.update_count,
+            training=self.training,
+            settings=self.settings,
+            specification=self.model,
+            channel_names=(),
+        )
+
     slow_replicas: tuple[SlowReplica, ...] = ()  # The others own their partitions.
 
 
@@ -310,6 +454,16 @@ class Health(Result, frozen=True):
     is_owner: bool
     unix_time_s: float
     model: ModelSettings | None = None
+
+
+class GatewayModel(Result, frozen=True):
+    """Whether a gateway trains one of the models that its farm takes part in."""
+
+    name: str
+    can_train: bool
+    # Why it cannot. Without either, it has not declared the model: it is silent, or its release is too old.
+    fault: ModelFault | None = None
+    label_policy: LabelPolicy | None = None
 
 
 class GatewayLoad(Result, frozen=True):
@@ -336,6 +490,7 @@ class GatewayLoad(Result, frozen=True):
     signal_ratio: float | None = None
     is_clipping: bool = False
     protocol_version: int | None = None  # Of its newest `Connect`.
+    models: tuple[GatewayModel, ...] = ()  # Empty while model 0 is the only one.
 
 
 class GatewayGenerations(Result, frozen=True):

@@ -4,6 +4,7 @@ from enum import StrEnum
 
 import msgspec
 
+from joulefed.protocol.models import Comparison
 from joulefed.protocol.training import ValidationFigures
 
 MAX_LISTED_OUTLIER_COUNT = 20
@@ -50,4 +51,5 @@ class GatewayFigures(msgspec.Struct, frozen=True):
     names: list[tuple[str, str]]  # (farm_id, gateway_id)
     rows: bytes  # One `coordinator.state.quality.FIGURES_DTYPE` per name.
     has_randomized_labels: bool = False  # At any gateway with scores.
-    validation: ValidationFigures = ValidationFigures()
+    validations: dict[int, ValidationFigures] = {}  # By model id, for the models that hold out labels.
+    comparisons: dict[int, list[list[Comparison]]] = {}  # By candidate's id, then by farm, then by gateway.

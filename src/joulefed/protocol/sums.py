@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Meta
 
 from joulefed.protocol.fields import Count, Counter
+from joulefed.protocol.models import DEFAULT_MODEL_ID, ModelId
 from joulefed.protocol.operator import Parameters
 
 _Digest = Annotated[str, Meta(max_length=64)]
@@ -18,6 +19,7 @@ _Factor = Annotated[float, Meta(ge=0, le=1)]
 
 class SharesQuery(Parameters, frozen=True):
     digest: _Digest
+    model_id: ModelId = DEFAULT_MODEL_ID
 
 
 class SharesReply(msgspec.Struct, frozen=True):
@@ -31,8 +33,10 @@ class SumsQuery(Parameters, frozen=True):
 
     digests: Annotated[dict[Count, _Digest], Meta(min_length=1)]  # By partition.
     children: tuple["SumsQuery", ...] = ()
+    model_id: ModelId = DEFAULT_MODEL_ID  # The same in the whole tree.
 
 
 class CorrectionQuery(Parameters, frozen=True):
     digest: _Digest
     scales: dict[Counter, _Factor | dict[Counter, _Factor]]  # `learning.farm_weights.FarmScales`.
+    model_id: ModelId = DEFAULT_MODEL_ID

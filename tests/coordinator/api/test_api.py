@@ -131,7 +131,7 @@ async def test_metrics_and_openapi_are_served(cluster):
     assert families["joulefed_sensors"].samples[0].value == 4
     _, content = await send_raw_request(cluster.client_config, "/openapi.json")
     parameters = json.loads(content)["paths"]["/v1/rounds"]["get"]["parameters"]
-    assert [parameter["name"] for parameter in parameters] == ["limit", "before_round_id"]
+    assert [parameter["name"] for parameter in parameters] == ["limit", "before_round_id", "name"]
 
 
 async def test_rollback_stores_no_version_outside_partition_0(cluster):

@@ -111,7 +111,9 @@ async def test_staged_batches_of_the_largest_model_leave_backlog_for_a_segment(l
 def test_each_job_permits_one_staged_batch(log):
     stager = BatchStager(log.partition, None)
     for batch in (replace(BATCH, sums=b"small"), replace(BATCH, round_id=2), build_constant_batch(1, 0, "z")):
-        assert not stager.claim_batch(GATEWAY, batch)
-    assert not stager.claim_batch(GATEWAY, replace(BATCH, sums=bytes(2**20)))  # Larger than the model.
-    assert not stager.claim_batch(replace(GATEWAY, farm_id="other"), BATCH)
-    assert [stager.claim_batch(GATEWAY, BATCH) for _ in range(2)] == [True, False]
+        assert not stager.claim_batch(GATEWAY, batch, log.view)
+    assert not stager.claim_batch(
+        GATEWAY, replace(BATCH, sums=bytes(2**20)), log.view
+    )  # Larger than the model.
+    assert not stager.claim_batch(replace(GATEWAY, farm_id="other"), BATCH, log.view)
+    assert [stager.claim_batch(GATEWAY, BATCH, log.view) for _ in range(2)] == [True, False]

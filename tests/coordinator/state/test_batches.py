@@ -26,7 +26,7 @@ async def test_overlapping_batch_in_the_same_segment_is_refused_whole():
         [build_constant_batch(1, 0, "ab"), build_constant_batch(1, 0, "bc", 0.1)]
     )
     assert [(item.sensor_id, item.receipt) for item in second.refusals] == [("b", first.receipt)]
-    assert (await log.sum_updates()).get_total().weights[0] == 2
+    assert (await log.sum_updates()).get_total(0).weights[0] == 2
     assert isinstance(log.send_request(build_constant_batch(1, 0, "c")), Accepted)
 
 

@@ -29,7 +29,7 @@ async def test_batches_of_mixed_precisions_are_stored_as_sent_and_audited():
     batches = list(map(build_rounded_batch, "abc", (4, 8, 32)))
     assert all(isinstance(reply, Accepted) for reply in log.send_requests(batches))
     assert all(batch.sums in log.blobs[log.partition.position.newest] for batch in batches)
-    np.testing.assert_allclose((await log.sum_updates()).get_total().compute_mean()[0], 0.25, rtol=1e-6)
+    np.testing.assert_allclose((await log.sum_updates()).get_total(0).compute_mean()[0], 0.25, rtol=1e-6)
     await log.end_round()
     report = await audit_log(log.read_blob, log.view)
     assert (report.update_count, report.violations) == (3, [])

@@ -114,7 +114,7 @@ async def test_served_version_gets_a_higher_number_after_a_restore(pinned_versio
     )
     assert validation.find_renumbering(replace(log.view, round=entry)) is None
     view = replace(log.view, round=entry, control=replace(log.view.control, restored_round_id=10**6))
-    source_version, state = validation.find_renumbering(view)
+    _, source_version, state = validation.find_renumbering(view)
     assert (source_version, state.served_version) == (expected_source, 10**6 + 1)
     assert validation.find_renumbering(replace(view, round=replace(entry, training=state))) is None
 

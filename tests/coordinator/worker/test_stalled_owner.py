@@ -100,7 +100,7 @@ async def test_version_is_not_republished_from_an_outdated_control(running, chan
     view = worker.tracker.view
     await change_control(oldest_version=1)
     assert not await Publisher(worker.tracker, worker.blobs).republish_version(
-        view, 0, RoundKind.ROLLBACK, view.round.training
+        view, 0, 0, RoundKind.ROLLBACK, view.round.training
     )
 
 

@@ -30,6 +30,7 @@ LAYOUT = ModelLayout(16, 256)
 PARTITION_COUNT = 12
 FARM_COUNT = 6  # Per partition, each with a dense batch in a segment of its own.
 HEAVY_PARTITION = 1
+LAYOUTS = {0: LAYOUT}
 
 
 class Cluster:
@@ -50,7 +51,9 @@ class Cluster:
                     partition: SimpleNamespace(get_summer=partial(self.summers.get, (name, partition)))
                     for partition in range(process, PARTITION_COUNT, 2)
                 }
-                self.services[name, process] = SumsService(workers, LAYOUT, partial(self._call_owner, name))
+                self.services[name, process] = SumsService(
+                    workers, LAYOUTS.get, partial(self._call_owner, name)
+                )
 
     def _write_log(self, partition):
         refs = [None]
@@ -72,7 +75,7 @@ class Cluster:
         return self.blobs[ref]
 
     async def take_over(self, name, partition, read_blob=None):
-        summer = self.summers[name, partition] = RoundSummer(read_blob or self.read_blob, LAYOUT)
+        summer = self.summers[name, partition] = RoundSummer(read_blob or self.read_blob, LAYOUTS)
         for ref in self.segments[partition]:
             summer.add_segment(ref)
         await self.tracker.swap_values({}, {get_head_key(partition): Head(owner=name)})
@@ -94,7 +97,7 @@ class Cluster:
         return self.blobs[ref]
 
     async def check_collection(self, read_blob=None):
-        collector = SumsCollector(self.tracker, self.services["a", 0], read_blob or self.read_as_leader)
+        collector = SumsCollector(self.tracker, self.services["a", 0], read_blob or self.read_as_leader, 0)
         total = await collector.collect_sums([refs[-1] for refs in self.segments], 72)
         # The heavy farm has a third of the weight, and the 71 others have the rest.
         np.testing.assert_allclose(total.weights, 71 * 1.5)
@@ -142,7 +145,7 @@ async def test_correction_reads_only_the_segments_of_the_heavy_farm(cluster):
 
 async def test_owner_that_makes_progress_is_waited_for(cluster, monkeypatch):
     monkeypatch.setattr(sums, "LONG_POLL_TIMEOUT_S", 0.01)
-    summer = RoundSummer(wait_forever, LAYOUT)
+    summer = RoundSummer(wait_forever, LAYOUTS)
     summer.add_segment(cluster.segments[2][-1])
     cluster.summers["c", 2] = summer
 
@@ -214,4 +217,4 @@ async def test_summing_resumes_after_a_failed_read_and_adds_no_batch_twice(clust
     failing_refs.clear()
 
     assert await summer.wait_until_summed()
-    assert (summer.get_total().weights == FARM_COUNT).all()
+    assert (summer.get_total(0).weights == FARM_COUNT).all()

@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from joulefed.cli import model_options
 from joulefed.cli.deployment_options import select_given_options
 from joulefed.cli.output import JsonOption, print_json, print_table
 from joulefed.config import convert_fields
@@ -17,9 +18,8 @@ from joulefed.deployment.specification import (
     parse_replica_address,
 )
 from joulefed.errors import InputError
-from joulefed.modelfile import count_named_parameters, create_initial_weights, read_tensor_kinds
+from joulefed.modelfile import create_initial_weights, read_tensor_kinds
 from joulefed.protocol.settings import ModelSettings
-from joulefed.protocol.tensors import TensorKind
 
 
 def run_command(
@@ -40,15 +40,10 @@ def run_command(
         int | None, typer.Option(min=1, help="Default: one per 170,000 sensors, and 3 for a large model.")
     ] = None,
     trainer: Annotated[str | None, typer.Option(help="MODULE:FACTORY. Default: the disease model.")] = None,
-    parameter_count: Annotated[
-        int | None, typer.Option(help="Default: 524288, or what named tensors need.")
-    ] = None,
-    block_size: Annotated[int | None, typer.Option(help="Parameters per block. Default: 256.")] = None,
-    initial_weights: Annotated[Path | None, typer.Option(help="A .safetensors or .npz file.")] = None,
-    tensor_kinds: Annotated[
-        list[str] | None,
-        typer.Option("--tensor-kind", help=f"NAME=KIND, one of {', '.join(TensorKind)}. Default: inferred."),
-    ] = None,
+    parameter_count: model_options.ParameterCountOption = None,
+    block_size: model_options.BlockSizeOption = None,
+    initial_weights: model_options.InitialWeightsOption = None,
+    tensor_kinds: model_options.TensorKindsOption = None,
     precision_bits: Annotated[
         int | None, typer.Option(help="32, 8, 4 or 1 per parameter sent. Default: 1, and 4 for slices.")
     ] = None,
@@ -59,11 +54,12 @@ def run_command(
         raise InputError(f"a new cluster has 1, 3, 5 or 7 replicas, not {len(replicas)}")
     if deadline_s is None and period_s is not None:
         deadline_s = period_s * 2 / 3
-    if initial_weights is not None and parameter_count is None:
-        parameter_count = count_named_parameters(initial_weights, block_size)
+    model = model_options.build_model_fields(
+        trainer, parameter_count, block_size, initial_weights, tensor_kinds
+    )
     # A custom trainer may give every sensor the whole model.
     is_custom = trainer not in (None, ModelSettings().trainer)
-    dense_parameter_count = (parameter_count or ModelSettings().parameter_count) if is_custom else 0
+    dense_parameter_count = model.get("parameter_count", ModelSettings().parameter_count) if is_custom else 0
     fields = {
         "partition_count": partitions
         or choose_partition_count(sensor_count, len(replicas), dense_parameter_count),
@@ -77,13 +73,7 @@ def run_command(
             precision_bits=precision_bits,
             batch_interval_s=choose_batch_interval(sensor_count),
         ),
-        "model": select_given_options(
-            trainer=trainer,
-            parameter_count=parameter_count,
-            block_size=block_size,
-            initial_weights=initial_weights,
-            tensor_kinds=dict(map(_parse_tensor_kind, tensor_kinds)) if tensor_kinds else None,
-        ),
+        "model": model,
     }
     specification = convert_fields(fields, ClusterSpecification)
     create_initial_weights(specification.model)  # Refuses a bad trainer or file before anything is written.
@@ -106,10 +96,3 @@ def run_command(
     print(
         "Copy each replica's bundle to its machine; there, run `cluster bootstrap`, then `coordinator run`."
     )
-
-
-def _parse_tensor_kind(text: str) -> tuple[str, TensorKind]:
-    name, _, kind = text.rpartition("=")
-    if not name or kind not in tuple(TensorKind):
-        raise InputError(f"--tensor-kind {text!r} is not NAME=KIND with one of {', '.join(TensorKind)}")
-    return name, TensorKind(kind)

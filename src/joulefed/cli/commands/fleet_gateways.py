@@ -1,6 +1,7 @@
 """`joulefed fleet gateways`."""
 
 import time
+from collections.abc import Sequence
 from datetime import UTC, datetime
 
 from msgspec.structs import asdict
@@ -19,7 +20,7 @@ from joulefed.csv_files.writer import SpreadsheetWriter
 from joulefed.deployment.fleet_checks import is_contact_unknown, list_gateways
 from joulefed.errors import InputError
 from joulefed.gateway.wall_clock import describe_offset, format_duration
-from joulefed.protocol.operator import GatewayLoad
+from joulefed.protocol.operator import GatewayLoad, GatewayModel
 
 HEADER = "farm,gateway,last contact,release,certificate until,clock,free disk,jobs,cpu,broker fault"
 
@@ -29,7 +30,7 @@ def run_command(
     as_csv: CsvOption = False,
     as_json: JsonOption = False,
 ) -> None:
-    """List each gateway's last contact, release, certificate in use, clock offset, free disk and load."""
+    """List each gateway's last contact, release, certificate, clock offset, free disk, load and models."""
     if as_csv and as_json:
         raise InputError("--csv and --json exclude each other")
     fleet = call_cluster(config_path, OperatorClient.get_fleet)
@@ -38,14 +39,34 @@ def run_command(
     if as_json:
         print_json({"gateways": rows, "is_restored": fleet.is_restored})
     elif as_csv:
-        rows = [row | {"replica_names": " ".join(row["replica_names"])} for row in rows]
+        for row in rows:
+            row["replica_names"] = " ".join(row["replica_names"])
+            row["models"] = _format_models(row["models"])
         keys = ("farm_id", *GatewayLoad.__struct_fields__)
         SpreadsheetWriter(get_result_stream(), keys).write_columns(
             *([row[key] for row in rows] for key in keys)
         )
     else:
-        cells = ((farm_id, *_format_cells(gateway, fleet.is_restored)) for farm_id, gateway in gateways)
-        print_table(HEADER.split(","), cells)
+        has_models = any(gateway.models for _, gateway in gateways)
+        cells = (
+            (
+                farm_id,
+                *_format_cells(gateway, fleet.is_restored),
+                *[_format_models(gateway.models)] * has_models,
+            )
+            for farm_id, gateway in gateways
+        )
+        print_table(HEADER.split(",") + ["models"] * has_models, cells)
+
+
+def _format_models(models: Sequence[GatewayModel]) -> str:
+    """Name each model, with the reason if the gateway cannot train it."""
+    return ", ".join(
+        item.name
+        if item.can_train
+        else f"{item.name} (no: {item.fault or item.label_policy or 'undeclared'})"
+        for item in models
+    )
 
 
 def _format_contact(gateway: GatewayLoad, is_restored: bool) -> str:

@@ -25,12 +25,13 @@ def run_command(
         int | None,
         typer.Option("--round", min=0, metavar="ID", help="Explain this round by farm and gateway."),
     ] = None,
+    name: Annotated[str | None, typer.Option(metavar="MODEL", help="List only this model's rounds.")] = None,
     as_json: JsonOption = False,
 ) -> None:
     """List ended rounds, newest first, or explain one."""
     if round_id is not None:
-        if before is not None:
-            raise InputError("--round and --before exclude each other")
+        if before is not None or name is not None:
+            raise InputError(f"--round and --{'name' if before is None else 'before'} exclude each other")
         from joulefed.archive.reader import explain_round  # It imports NumPy and the planner.
 
         explanation = call_cluster(config, lambda client: explain_round(client, round_id))
@@ -38,7 +39,7 @@ def run_command(
         if not explanation.is_final:
             print_notes([f"round {round_id} has just ended, so late reports can still change this"])
         return
-    rounds = call_cluster(config, lambda client: client.list_rounds(limit, before))
+    rounds = call_cluster(config, lambda client: client.list_rounds(limit, before, name))
     if as_json:
         print_json(RoundHistory(rounds))
     else:
@@ -47,7 +48,15 @@ def run_command(
             _print_quality(quality)
 
 
-def _print_history(rounds: list[RoundSummary]) -> None:
+def _print_history(whole_rounds: list[RoundSummary]) -> None:
+    """Print one row for each model of each round."""
+    parts = [
+        (outcome.name, part)
+        for summary in whole_rounds
+        for model_id, outcome in summary.get_outcomes().items()
+        if (part := summary.select_model(model_id))
+    ]
+    rounds = [part for _, part in parts]
     header = HISTORY_HEADER.split(",")
     rows = list(map(_format_row, rounds))
     scores = [summary.validation for summary in rounds if summary.validation]
@@ -56,6 +65,10 @@ def _print_history(rounds: list[RoundSummary]) -> None:
         header[-1:-1] = ["validation", *metric_names]
         for row, summary in zip(rows, rounds, strict=True):
             row[-1:-1] = _format_score(summary.validation, metric_names)
+    if any(summary.models for summary in whole_rounds):
+        header.insert(2, "model")
+        for row, (name, _) in zip(rows, parts, strict=True):
+            row.insert(2, name)
     print_table(header, rows)
     if scores:
         print(
@@ -74,6 +87,13 @@ def _format_score(score: VersionScore | None, metric_names: list[str]) -> list[o
 
 def _print_explanation(explanation: RoundExplanation) -> None:
     print(explanation.summary)
+    for outcome in explanation.round.models:
+        if outcome.quorum:
+            cause = f" ({outcome.abandon_reason})" if outcome.abandon_reason else ""
+            print(
+                f"Model {outcome.name!r}: {outcome.phase}{cause}, with {outcome.update_count} of "
+                f"{outcome.quorum} updates from {outcome.assigned_count} jobs."
+            )
     rows = [
         [
             farm.farm_id,

@@ -1,13 +1,15 @@
 """`joulefed settings`."""
 
-from typing import Annotated, Any
+from typing import Annotated
 
 import msgspec
 import typer
 
 from joulefed.cli.connection import call_cluster
+from joulefed.cli.model_options import NameOption, parse_assignments
 from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_table
 from joulefed.errors import InputError
+from joulefed.protocol.models import DEFAULT_MODEL_NAME
 
 
 def run_command(
@@ -15,27 +17,20 @@ def run_command(
     assignments: Annotated[
         list[str] | None, typer.Argument(metavar="[KEY=VALUE]...", help="Changes, such as quorum=8000.")
     ] = None,
+    name: NameOption = DEFAULT_MODEL_NAME,
     as_json: JsonOption = False,
 ) -> None:
     """Show the round settings, or change them from the next announced round on."""
-    changes: dict[str, Any] = {}
-    for assignment in assignments or ():
-        key, separator, value = assignment.partition("=")
-        if not separator:
-            raise InputError(f"{assignment!r} is not of the form KEY=VALUE")
-        table_name, _, name = key.removeprefix("round.").partition(".")
-        if table_name != "hyperparameters":
-            changes[key.removeprefix("round.")] = value
-        elif name:
-            changes.setdefault(table_name, {})[name] = value or None
-        else:
-            raise InputError(f"{assignment!r} is not of the form hyperparameters.NAME=VALUE")
+    changes = parse_assignments(assignments)
     status = call_cluster(
-        config, lambda client: client.update_settings(changes) if changes else client.get_status(False)
+        config, lambda client: client.update_settings(changes, name) if changes else client.get_status(False)
     )
+    if all(model.name != name for model in status.list_models()):
+        raise InputError(f"no model has name={name!r}: `joulefed model list` lists them")
+    settings = status.get_model(name).settings
     if as_json:
-        print_json(status.settings)
+        print_json(settings)
     else:
-        rows = msgspec.structs.asdict(status.settings)
-        rows |= {f"hyperparameters.{name}": value for name, value in rows.pop("hyperparameters").items()}
+        rows = msgspec.structs.asdict(settings)
+        rows |= {f"hyperparameters.{key}": value for key, value in rows.pop("hyperparameters").items()}
         print_table(["key", "value"], rows.items())

@@ -11,7 +11,10 @@ from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_tabl
 from joulefed.client.operator import OperatorClient
 from joulefed.client.replicas import describe_lost_groups
 from joulefed.errors import JoulefedError, UnavailableError
-from joulefed.protocol.operator import ClusterStatus, ReplicaStatus
+from joulefed.protocol.models import ModelRole
+from joulefed.protocol.operator import ClusterStatus, ModelStatus, ReplicaStatus
+
+_UNKNOWN_VERSIONS = {"round_id": None, "model_version": None, "models": ()}
 
 
 def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
@@ -29,11 +32,12 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
             _print_replicas(replicas)
         raise
     if as_json:
-        print_json(status if is_checked else asdict(status) | dict.fromkeys(("round_id", "model_version")))
+        print_json(status if is_checked else asdict(status) | _UNKNOWN_VERSIONS)
         return
     round_id, version = (status.round_id, status.model_version) if is_checked else ("-", "-")
     print(f"leader   {status.leader or '-'}")
-    print(f"version  {version}{' (provisional)' * status.awaits_revocations}")
+    if len(status.models) <= 1:
+        print(f"version  {version}{' (provisional)' * status.awaits_revocations}")
     progress = f", {status.update_count} of {status.quorum} updates" if status.quorum else " without training"
     state = (
         f"announced, opens in {-status.elapsed_s:.0f} s"
@@ -46,7 +50,10 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
     for description in describe_lost_groups(status.replicas).values():
         print(f"warning  {description}")
     print(f"next     {_describe_schedule(status)}")
-    if forecast := _describe_forecast(status):
+    if len(status.models) > 1:
+        for model in status.list_active_models():
+            print(f"model    {_describe_model(model, is_checked)}")
+    elif forecast := _describe_forecast(status.list_models()[0]):
         print(f"forecast {forecast}")
     if status.awaits_revocations:
         print("restore  no gateway is served until `joulefed certificate revoke` has resent the revocations")
@@ -66,18 +73,28 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
 def _describe_schedule(status: ClusterStatus) -> str:
     if status.is_paused:
         return "paused"
-    if status.training.is_resting:
+    if all(model.training.is_resting for model in status.list_active_models()):
         return "resting until new labels arrive; `joulefed settings force_rounds=true` trains anyway"
     return f"in {status.next_round_after_s:.0f} s{' (forced)' * status.settings.force_rounds}"
 
 
-def _describe_forecast(status: ClusterStatus) -> str | None:
-    training = status.training
+def _describe_model(model: ModelStatus, is_checked: bool) -> str:
+    parts = [f"{model.name}: {model.role}", f"version {model.version if is_checked else '-'}"]
+    if model.training.is_resting:
+        parts.append("resting")
+    elif model.quorum:
+        parts.append(f"{model.update_count} of {model.quorum} updates")
+    forecast = _describe_forecast(model) if model.role is ModelRole.SERVING and is_checked else None
+    return ", ".join(parts) + (f"; forecast: {forecast}" if forecast else "")
+
+
+def _describe_forecast(model: ModelStatus) -> str | None:
+    training = model.training
     if training.pinned_version is not None:
         return f"version {training.pinned_version}, pinned"
     if training.best_version is not None:
         return f"version {training.best_version}, the best validated one"
-    if status.model.is_validated:
+    if model.specification.is_validated:
         return "unvalidated: too few farms or held-out labels have been scored"
     return None
 

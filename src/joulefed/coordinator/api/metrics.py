@@ -2,7 +2,7 @@
 
 import math
 import shutil
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -11,8 +11,9 @@ from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from joulefed.protocol.messages import Refused, Rejected, Retry
-from joulefed.protocol.operator import ClusterStatus, FarmStatus, RoundSummary
-from joulefed.protocol.outcomes import ErrorCode, RefusalReason, RetryCause
+from joulefed.protocol.models import ModelRole
+from joulefed.protocol.operator import ClusterStatus, FarmStatus, ModelOutcome, ModelStatus, RoundSummary
+from joulefed.protocol.outcomes import ErrorCode, RefusalReason, RetryCause, RoundPhase
 from joulefed.protocol.quality import Quality
 from joulefed.protocol.training import TrainingState
 
@@ -140,6 +141,30 @@ def sample_cluster(status: ClusterStatus, last_round: RoundSummary) -> list[Samp
             last_round.close_delay_s,
         ),
     ]
+
+
+def sample_models(models: Sequence[ModelStatus], last_outcomes: Iterable[ModelOutcome]) -> list[Sample]:
+    """Return a series for each of the unretired `models`, by the label `name`."""
+    abandoned_names = {outcome.name for outcome in last_outcomes if outcome.phase is RoundPhase.ABANDONED}
+    gauges: list[tuple[str, str, Callable[[ModelStatus], float | None]]] = [
+        ("version", "Newest version of the model.", lambda model: model.version),
+        ("serving", "1 if the model serves a forecast.", lambda model: model.role is ModelRole.SERVING),
+        ("resting", "1 if the model waits for new labels.", lambda model: model.training.is_resting),
+        ("round_quorum", "Its quorum in the newest round, or 0.", lambda model: model.quorum),
+        ("round_updates", "Its updates in the newest round.", lambda model: model.update_count),
+        ("abandoned", "1 if the last ended round abandoned it.", lambda model: model.name in abandoned_names),
+        (
+            "validation_loss",
+            "Loss of its newest scored version on held-out labels.",
+            lambda model: model.training.scores[-1].loss if model.training.scores else None,
+        ),
+    ]
+    samples: list[Sample] = []
+    for name, documentation, get_value in gauges:
+        values = {model.name: get_value(model) for model in models}
+        known_values = {key: value for key, value in values.items() if value is not None}
+        samples.append((f"per_model_{name}", documentation, known_values))
+    return samples
 
 
 def sample_quality(quality: Quality, quarantined_farm_ids: frozenset[str]) -> list[Sample]:

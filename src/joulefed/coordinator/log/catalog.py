@@ -1,6 +1,7 @@
 """What `control` and `round` store about each model."""
 
 import math
+from typing import NamedTuple
 
 import msgspec
 
@@ -10,12 +11,21 @@ from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.protocol.training import TrainingState
 from joulefed.storage.refs import BlobRef
 
+DELETED_ROUND_ID = 2**62  # The `needed_round_id` of a retired model whose versions are all pruned.
+
+
+class Retention(NamedTuple):
+    """Which versions of one model can be read."""
+
+    round_id: int  # They need no blob of an earlier round.
+    oldest_version: int
+
 
 class ModelUse(msgspec.Struct, frozen=True, kw_only=True):
     """What the operator's commands change, besides the settings. The defaults are those of a new cluster."""
 
     role: ModelRole = ModelRole.SERVING
-    trial: Trial | None = None  # Without one, every farm trains the model.
+    trial: Trial | None = None  # It limits the farms that train a candidate.
     promotion_number: int = 0  # Of a serving model: the catalog's revision when it began to serve.
     predecessor_id: int | None = None  # The model that served before it, and does again after a demotion.
     needed_round_id: int = 0  # None of its unpruned versions needs a blob of an earlier round.
@@ -41,6 +51,19 @@ class ModelEntry(msgspec.Struct, frozen=True, kw_only=True):
     def is_retired(self) -> bool:
         return self.use.role is ModelRole.RETIRED
 
+    @property
+    def is_serving(self) -> bool:
+        return self.use.role is ModelRole.SERVING
+
+    @property
+    def is_deleted(self) -> bool:
+        return self.use.needed_round_id == DELETED_ROUND_ID
+
+    @property
+    def trial(self) -> Trial | None:
+        """A promotion suspends the trial, and a demotion resumes it."""
+        return None if self.is_serving else self.use.trial
+
 
 class ModelState(msgspec.Struct, frozen=True, kw_only=True):
     """A model in `round`."""
@@ -52,6 +75,7 @@ class ModelState(msgspec.Struct, frozen=True, kw_only=True):
     quorum: int = 0  # 0 unless the round trains the model.
     training: TrainingState = TrainingState()
     trained_at_s: float = -math.inf  # When the last round opened that published a version from updates.
+    parameter_count: int = 0  # Of an added model, whose batches are dense.
 
     @property
     def is_due(self) -> bool:

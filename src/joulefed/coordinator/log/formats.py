@@ -11,6 +11,7 @@ import zstandard
 from numpy.lib.recfunctions import require_fields
 from numpy.typing import NDArray
 
+from joulefed.coordinator.log.catalog import ModelState
 from joulefed.coordinator.log.records import Counts, GatewaySerials, LogPosition, Stored
 from joulefed.planner.types import (
     DECISION_DTYPE,
@@ -39,7 +40,7 @@ from joulefed.protocol.models import DEFAULT_MODEL_ID
 from joulefed.protocol.operator import RoundSummary
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.protocol.settings import ModelLayout, RoundSettings
-from joulefed.protocol.training import Validation, VersionScore
+from joulefed.protocol.training import TrainingState, Validation, VersionScore
 from joulefed.storage.refs import BlobRef
 
 StructT = TypeVar("StructT", bound=msgspec.Struct)
@@ -232,6 +233,7 @@ class StoredSegment(LogEntry, frozen=True, kw_only=True):
     disputed_sensors: tuple[int, ...] = ()  # They must send their profile again.
     ended: RoundEnd | None = None
     planner_error: str | None = None  # A defect that made `plan` a fallback.
+    added_counts: dict[int, Counts] | None = None  # With `counts`: the part of each model besides model 0.
 
 
 class Segment(StoredSegment, frozen=True, kw_only=True):
@@ -340,3 +342,21 @@ class RoundRecord(Stored, frozen=True, kw_only=True):
     has_fleet_limit: bool = False  # The rule of the version's weights; see `compute_farm_scales`.
     label_key_ids: dict[str, int] = msgspec.field(default_factory=dict)  # Of a restore: those of its backup.
     gateway_serials: GatewaySerials = msgspec.field(default_factory=dict)  # The same.
+    added_models: tuple[ModelState, ...] = ()  # As in `round` when the round ended.
+
+    @property
+    def models(self) -> dict[int, ModelState]:
+        """By model id. `summary.get_outcomes` has their quorums."""
+        first = ModelState(
+            model_id=DEFAULT_MODEL_ID,
+            version=self.summary.version,
+            blob=self.model,
+            settings=self.settings,
+            training=TrainingState(scores=self.scores),
+        )
+        return {state.model_id: state for state in (first, *self.added_models)}
+
+
+def get_version_id(ref: BlobRef) -> int:
+    """Return 52 bits of the blob's digest: unlike a version number, they differ between two clusters."""
+    return int(ref.digest[:13], 16) or 1

@@ -6,6 +6,7 @@ from joulefed.coordinator.log.formats import BlobReader, Model, RoundRecord
 from joulefed.coordinator.log.records import Control, GatewaySerials, RoundEntry, View, decode_stored
 from joulefed.coordinator.log.versions import VersionReader
 from joulefed.errors import InputError
+from joulefed.protocol.models import DEFAULT_MODEL_ID
 from joulefed.protocol.operator import RoundSummary
 from joulefed.storage.refs import BlobRef
 
@@ -35,24 +36,21 @@ async def read_model(read_blob: BlobReader, ref: BlobRef) -> Model:
 
 
 async def build_record(
-    read_blob: BlobReader,
-    entry: RoundEntry,
-    summary: RoundSummary,
-    model: BlobRef,
-    update_segments: Sequence[BlobRef] = (),
+    read_blob: BlobReader, ended: RoundEntry, summary: RoundSummary, update_segments: Sequence[BlobRef] = ()
 ) -> RoundRecord:
-    """Return the record that follows `entry.record`."""
-    previous = await read_record(read_blob, entry.record)
+    """Return the record that follows `ended.record`. `ended` has the round's new versions already."""
+    previous = await read_record(read_blob, ended.record)
     return RoundRecord(
         summary=summary,
-        settings=entry.settings,
-        model=model,
+        settings=ended.settings,
+        model=ended.model,
         update_segments=tuple(update_segments),
         index=previous.index + 1,
-        previous=entry.record,
+        previous=ended.record,
         has_fleet_limit=True,
-        scores=entry.training.scores,
-        skip=previous.skip if previous.index % SKIP_INTERVAL else entry.record,
+        scores=ended.training.scores,
+        skip=previous.skip if previous.index % SKIP_INTERVAL else ended.record,
+        added_models=ended.added_models,
     )
 
 
@@ -80,10 +78,34 @@ async def iterate_records(read_blob: BlobReader, record: RoundRecord) -> AsyncIt
         yield record
 
 
-async def find_model(read_blob: BlobReader, view: View, version: int) -> BlobRef:
-    record = await find_record(read_blob, view.round.record, lambda summary: summary.version > version)
-    if record is None or record.summary.version != version:
-        raise InputError(f"version={version} does not exist; the newest is {view.round.version}")
-    if version < view.control.oldest_version or record.model.round_id < view.control.pruned_round_id:
+async def find_version(
+    read_blob: BlobReader, view: View, model_id: int, max_version: int
+) -> tuple[int, BlobRef] | None:
+    """Return the model's newest version up to `max_version`, and its blob, which may be pruned."""
+
+    def is_too_new(summary: RoundSummary) -> bool:
+        outcome = summary.get_outcomes().get(model_id)
+        return outcome is not None and outcome.version > max_version
+
+    record = await find_record(read_blob, view.round.record, is_too_new)
+    state = record.models.get(model_id) if record else None
+    if state is not None:
+        return state.version, state.blob
+    model = view.control.models[model_id]
+    if model.first_blob is None or model.first_version > max_version:
+        return None
+    return model.first_version, model.first_blob
+
+
+async def find_model(
+    read_blob: BlobReader, view: View, version: int, model_id: int = DEFAULT_MODEL_ID
+) -> BlobRef:
+    found = await find_version(read_blob, view, model_id, version)
+    if found is None or found[0] != version:
+        newest_version = view.round.models[model_id].version
+        raise InputError(f"version={version} does not exist; the newest is {newest_version}")
+    ref = found[1]
+    retention = view.control.get_retention(model_id)
+    if version < retention.oldest_version or ref.round_id < retention.round_id:
         raise InputError(f"version={version} has been pruned")
-    return record.model
+    return ref

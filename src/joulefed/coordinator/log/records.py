@@ -5,15 +5,16 @@ Times that end in `at_s` are on the cluster clock (see `cluster_clock`).
 
 import math
 from collections.abc import Mapping
-from functools import cache, cached_property
+from functools import cache, cached_property, reduce
+from operator import sub
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
-from joulefed.coordinator.log.catalog import ModelEntry, ModelState, ModelUse
+from joulefed.coordinator.log.catalog import ModelEntry, ModelState, ModelUse, Retention
 from joulefed.errors import JoulefedError
-from joulefed.planner.types import PartitionForecast, RoundSpec
+from joulefed.planner.types import ModelQuota, PartitionForecast, RoundSpec
 from joulefed.protocol.compatibility import decode_tolerantly
 from joulefed.protocol.membership import Membership
 from joulefed.protocol.messages import Cohort
@@ -90,6 +91,7 @@ class RoundEntry(Stored, frozen=True, kw_only=True, dict=True):
     training: TrainingState = TrainingState()
     trained_at_s: float = -math.inf
     added_models: tuple[ModelState, ...] = ()
+    is_skipping: bool = False  # No model was due at the last scheduled opening.
 
     @cached_property
     def models(self) -> Mapping[int, ModelState]:
@@ -108,6 +110,13 @@ class RoundEntry(Stored, frozen=True, kw_only=True, dict=True):
     @cached_property
     def due_models(self) -> Mapping[int, ModelState]:
         return {model_id: state for model_id, state in self.models.items() if state.is_due}
+
+    @property
+    def total_quorum(self) -> int:
+        return sum(state.quorum for state in self.models.values())
+
+    def clear_quorums(self) -> "RoundEntry":
+        return self.replace_models(*(replace(state, quorum=0) for state in self.models.values()))
 
     def replace_models(self, *states: ModelState) -> "RoundEntry":
         """Return this entry with `states` replaced or added."""
@@ -132,7 +141,20 @@ class RoundEntry(Stored, frozen=True, kw_only=True, dict=True):
         return self.opened_at_s + self.settings.close_after_s
 
     def build_spec(self) -> RoundSpec:
-        return RoundSpec(self.round_id, self.opened_at_s, self.quorum, self.settings, self.cohort)
+        quotas = tuple(
+            ModelQuota(
+                state.model_id,
+                state.quorum,
+                state.settings.priority,
+                state.parameter_count,
+                state.settings.lowest_quorum < state.settings.quorum,
+            )
+            for state in self.due_models.values()
+        )
+        models = quotas if self.added_models else ()
+        return RoundSpec(
+            self.round_id, self.opened_at_s, self.total_quorum, self.settings, self.cohort, models
+        )
 
 
 class LogMark(msgspec.Struct, frozen=True, array_like=True):
@@ -204,6 +226,27 @@ class Control(Stored, frozen=True, kw_only=True, dict=True):
         """The unretired ones. There is always one."""
         return {model_id: model for model_id, model in self.models.items() if not model.is_retired}
 
+    def find_serving_model(self, label_kind: str) -> ModelEntry | None:
+        models = self.active_models.values()
+        return next((model for model in models if model.is_serving and model.label_kind == label_kind), None)
+
+    def get_retention(self, model_id: int) -> Retention:
+        model = self.models[model_id]
+        return Retention(max(model.use.needed_round_id, self.pruned_round_id), model.oldest_version)
+
+    def replace_retentions(self, changes: Mapping[int, Retention]) -> "Control":
+        """Blobs are deleted by their round, so only those that precede every model's retention can go."""
+        retentions = {
+            model_id: changes.get(model_id) or self.get_retention(model_id) for model_id in self.models
+        }
+        models = (
+            replace(model, use=replace(model.use, needed_round_id=round_id), oldest_version=oldest_version)
+            for model, (round_id, oldest_version) in zip(
+                self.models.values(), retentions.values(), strict=True
+            )
+        )
+        return replace(self.replace_models(*models), pruned_round_id=min(retentions.values()).round_id)
+
     def replace_models(self, *models: ModelEntry) -> "Control":
         """Return this value with `models` replaced or added."""
         first, *added = {**self.models, **{model.model_id: model for model in models}}.values()
@@ -235,6 +278,9 @@ class Counts(msgspec.Struct, frozen=True, array_like=True):
         pairs = zip(msgspec.structs.astuple(self), msgspec.structs.astuple(other), strict=True)
         return Counts(*(left + right for left, right in pairs))
 
+    def __sub__(self, other: "Counts") -> "Counts":
+        return self + Counts(*(-count for count in msgspec.structs.astuple(other)))
+
 
 class LogPosition(msgspec.Struct, frozen=True, array_like=True):
     """The end of a partition's log."""
@@ -246,6 +292,16 @@ class LogPosition(msgspec.Struct, frozen=True, array_like=True):
     update_segment: BlobRef | None = None  # The round's last segment with updates.
     retained_round_id: int = 0  # The floor of the receipts, and so of every tier; see `Floors`.
     split_count: int = 0  # How many of `Control.former_partition_counts` the partition has split for.
+    added_counts: dict[int, Counts] | None = None  # The part of `counts` of each model besides model 0.
+
+    def get_counts(self, model_id: int | None) -> Counts:
+        """Return the counts of one model, with the check-ins of all, or else the totals."""
+        added_counts = self.added_counts or {}
+        if model_id is None:
+            return self.counts
+        if model_id == DEFAULT_MODEL_ID:
+            return reduce(sub, added_counts.values(), self.counts)
+        return replace(added_counts.get(model_id, Counts()), check_in_count=self.counts.check_in_count)
 
     def is_split_due(self, control: Control) -> bool:
         return self.split_count < len(control.former_partition_counts)
@@ -307,7 +363,10 @@ class View(Stored, frozen=True, kw_only=True):
     @property
     def is_suspended(self) -> bool:
         """Whether no further round is announced. Sensors keep to the schedule meanwhile."""
-        return self.control.is_paused or self.round.training.is_resting
+        states = self.round.models
+        return self.control.is_paused or all(
+            states[key].training.is_resting for key in self.control.active_models
+        )
 
     def select_revisions(self, *keys: str) -> Mapping[str, int]:
         return {key: self.revisions.get(key, 0) for key in keys}
@@ -329,15 +388,20 @@ class View(Stored, frozen=True, kw_only=True):
                 return ref.round_id < floor
         return ref.kind is BlobKind.MODEL and ref.round_id < self.control.pruned_round_id
 
-    def sum_counts(self) -> Counts:
-        """Return the newest round's totals over all partitions."""
-        positions = (head.position for head in self.heads)
-        return sum((item.counts for item in positions if item.round_id == self.round.round_id), Counts())
+    def sum_counts(self, model_id: int | None = None) -> Counts:
+        """Return the newest round's counts over all partitions: of one model, or else of all."""
+        return sum((position.get_counts(model_id) for position in self._list_positions()), Counts())
 
-    def get_update_segments(self) -> list[BlobRef]:
-        """Return the last segment with updates of the newest round, for each partition that has one."""
-        refs = (head.position.update_segment for head in self.heads)
-        return [ref for ref in refs if ref is not None and ref.round_id == self.round.round_id]
+    def get_update_segments(self, model_id: int | None = None) -> list[BlobRef]:
+        """Return the newest round's last segment with updates, of each partition with any of the model."""
+        return [
+            position.update_segment
+            for position in self._list_positions()
+            if position.update_segment is not None and position.get_counts(model_id).update_count
+        ]
+
+    def _list_positions(self) -> list[LogPosition]:
+        return [head.position for head in self.heads if head.position.round_id == self.round.round_id]
 
 
 class BackupView(View, frozen=True, kw_only=True):

@@ -16,7 +16,9 @@ from joulefed.coordinator.log.records import (
     View,
     encode_stored,
 )
-from joulefed.protocol.operator import RoundKind, RoundSummary
+from joulefed.coordinator.state.model_commands import renumber_catalog
+from joulefed.coordinator.state.outcomes import summarize_republication
+from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
@@ -85,39 +87,39 @@ async def renumber_restored_round(view: View, blobs: ReplicatedBlobStore, round_
     The provisional round leaves the history, since an earlier restore may have used its number.
     """
     record = await read_record(blobs.read_blob, view.round.record)
-    assert record.previous is not None and record.summary.source_version is not None
-    entry = replace(view.round, record=record.previous, version=record.summary.source_version)
+    assert record.previous is not None
+    states = [
+        replace(view.round.models[model_id], version=outcome.source_version)
+        for model_id, outcome in record.summary.get_outcomes().items()
+        if outcome.source_version is not None
+    ]
+    entry = replace(view.round.replace_models(*states), record=record.previous)
     return await _store_numbered_round(replace(view, round=entry), record, blobs, round_id)
 
 
 async def _store_numbered_round(
     view: View, backup: BackupView | RoundRecord, blobs: ReplicatedBlobStore, round_id: int
 ) -> dict[str, Stored]:
-    unix_s, version = time.time(), round_id
-    model = replace(await read_model(blobs.read_blob, view.round.model), round_id=round_id, version=version)
-    model_ref = await blobs.write_to_majority(BlobKind.MODEL, round_id, encode_stored(model))
-    summary = RoundSummary(
-        round_id=round_id,
-        kind=RoundKind.RESTORE,
-        phase=RoundPhase.PUBLISHED,
-        version=version,
-        opened_unix_s=unix_s,
-        source_version=view.round.version,
-    )
-    record = await build_record(blobs.read_blob, view.round, summary, model_ref)
-    record = replace(record, label_key_ids=backup.label_key_ids, gateway_serials=backup.gateway_serials)
+    """Republish every model as version `round_id`, also a retired one, which may have trained since."""
     entry = replace(
-        view.round,
-        round_id=round_id,
-        quorum=summary.quorum,
-        phase=RoundPhase.PUBLISHED,
-        opened_unix_s=unix_s,
-        version=version,
-        model=model_ref,
-        record=await blobs.write_to_majority(BlobKind.RECORD, round_id, encode_stored(record)),
+        view.round.clear_quorums(), round_id=round_id, phase=RoundPhase.PUBLISHED, opened_unix_s=time.time()
     )
+    source_versions = {}
+    for model_id, state in entry.models.items():
+        if not view.control.models[model_id].is_deleted:
+            model = replace(
+                await read_model(blobs.read_blob, state.blob), round_id=round_id, version=round_id
+            )
+            blob = await blobs.write_to_majority(BlobKind.MODEL, round_id, encode_stored(model))
+            entry = entry.replace_models(replace(state, version=round_id, blob=blob))
+            source_versions[model_id] = state.version
+    summary = summarize_republication(entry, view.control, RoundKind.RESTORE, source_versions)
+    record = await build_record(blobs.read_blob, entry, summary)
+    record = replace(record, label_key_ids=backup.label_key_ids, gateway_serials=backup.gateway_serials)
+    record_ref = await blobs.write_to_majority(BlobKind.RECORD, round_id, encode_stored(record))
+    control = renumber_catalog(view.control, round_id)
     return {
-        ROUND_KEY: entry,
-        CONTROL_KEY: replace(view.control, restored_round_id=round_id, restore_record=entry.record),
+        ROUND_KEY: replace(entry, record=record_ref),
+        CONTROL_KEY: replace(control, restored_round_id=round_id, restore_record=record_ref),
         COMMANDS_KEY: replace(view.commands, count=max(view.commands.count, round_id)),
     }

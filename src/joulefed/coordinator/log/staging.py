@@ -30,22 +30,25 @@ class BatchStager:
     def __init__(self, partition: Partition, blobs: ReplicatedBlobStore) -> None:
         self._partition = partition
         self._blobs = blobs
-        self._model_bytes = VALUE_DTYPE.itemsize * partition.layout.block_count * partition.layout.block_size
-        # A backlog that staged batches fill would refuse the segment that commits them.
-        write_count = max(backlog.MAX_BYTES // (2 * self._model_bytes), 1)
-        self._write_slots = asyncio.Semaphore(min(write_count, MAX_CONCURRENT_WRITE_COUNT))
+        self._write_slots = asyncio.Semaphore()
         self._round_id = 0
         self._claimed_sensors: set[int] = set()
         self._epoch_revisions: dict[bytes, Mapping[str, int]] = {}  # By batch digest, before the write.
 
-    def claim_batch(self, sender: Identity, batch: Batch) -> bool:
+    def claim_batch(self, sender: Identity, batch: Batch, view: View) -> bool:
         """Return whether to stage `batch`. One blob per job bounds the blobs of refused batches."""
         partition = self._partition
-        is_large = MAX_INLINE_SUMS_BYTES < len(batch.sums) <= self._model_bytes
-        if not is_large or batch.round_id != partition.position.round_id:
+        if len(batch.sums) <= MAX_INLINE_SUMS_BYTES or batch.round_id != partition.position.round_id:
+            return False
+        models = (view.control.models[model_id] for model_id in view.round.due_models)
+        model_bytes = VALUE_DTYPE.itemsize * max(model.specification.parameter_count for model in models)
+        if len(batch.sums) > model_bytes:
             return False
         if batch.round_id != self._round_id:
             self._round_id, self._claimed_sensors, self._epoch_revisions = batch.round_id, set(), {}
+            # A backlog that staged batches fill would refuse the segment that commits them.
+            write_count = max(backlog.MAX_BYTES // (2 * model_bytes), 1)
+            self._write_slots = asyncio.Semaphore(min(write_count, MAX_CONCURRENT_WRITE_COUNT))
         sensor = find_member_indexes(partition.registry, sender.farm_id, batch)[0]
         if sensor == UNKNOWN_SENSOR or sensor in self._claimed_sensors:
             return False

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict, deque
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import chain, starmap
@@ -17,6 +17,7 @@ from joulefed.learning.aggregation import Accumulator
 from joulefed.learning.block_sums import BatchDecoder, BlockSums, decode_block_sums, measure_unpacked_size
 from joulefed.learning.farm_weights import FarmScales, PartitionAccumulator, PartitionSums, add_correction
 from joulefed.protocol.messages import Batch
+from joulefed.protocol.models import DEFAULT_MODEL_ID
 from joulefed.protocol.settings import ModelLayout
 from joulefed.runtime.tasks import BackgroundTasks, gather_or_cancel
 from joulefed.runtime.threads import ResultT, run_computation
@@ -41,28 +42,34 @@ async def process_batches(batches: Sequence[Batch], operation: Callable[[], Resu
 
 
 class RoundSummer:
-    """The sums of one partition in one round. It keeps references to the segments, not their batches."""
+    """The sums of one partition in one round, for the models in `layouts`. It keeps no batch."""
 
     def __init__(
-        self, read_blob: BlobReader, layout: ModelLayout, update_sizes: UpdateSizes | None = None
+        self,
+        read_blob: BlobReader,
+        layouts: Mapping[int, ModelLayout],
+        update_sizes: UpdateSizes | None = None,
     ) -> None:
         self.segments: list[BlobRef] = []  # In the log's order.
         self.summed_batch_count = 0
         self._read_blob = read_blob
-        self._layout = layout
+        self._layouts = layouts
         self._update_sizes = update_sizes
-        self._accumulator = PartitionAccumulator(layout)
+        self._accumulators: dict[int, PartitionAccumulator] = {}  # By model id, from its first batch.
         self._summed_segment_count = 0
-        self._farm_segments: defaultdict[int, set[int]] = defaultdict(set)  # By farm: indexes of `segments`.
+        # By model id and farm: indexes of `segments`.
+        self._farm_segments: defaultdict[tuple[int, int], set[int]] = defaultdict(set)
         self._cached: deque[CheckedBatches] = deque()  # Of the next segments to sum.
         self._cache_changed = asyncio.Event()
         self._tasks = BackgroundTasks()
         self._summing: asyncio.Task[None] | None = None
 
     @classmethod
-    async def read_log(cls, read_blob: BlobReader, layout: ModelLayout, newest: BlobRef) -> "RoundSummer":
+    async def read_log(
+        cls, read_blob: BlobReader, layouts: Mapping[int, ModelLayout], newest: BlobRef
+    ) -> "RoundSummer":
         """Return the finished summer of the round of `newest`, up to that segment."""
-        summer = cls(cache_blobs(read_blob), layout)
+        summer = cls(cache_blobs(read_blob), layouts)
         summer.segments = await _list_round(summer._read_blob, newest)
         await summer._sum_segments()
         return summer
@@ -94,20 +101,25 @@ class RoundSummer:
         if self._summing is not None:
             self._summing.cancel()
 
-    def get_total(self) -> Accumulator:
+    def get_total(self, model_id: int) -> Accumulator:
         self._require_finished()
-        return self._accumulator.total
+        return self._get_accumulator(model_id).total
 
-    async def summarize_sums(self) -> PartitionSums:
+    async def summarize_sums(self, model_id: int) -> PartitionSums:
         self._require_finished()
-        return await run_computation(self._accumulator.summarize_sums)
+        return await run_computation(self._get_accumulator(model_id).summarize_sums)
 
-    async def compute_correction(self, scales: FarmScales) -> Accumulator:
+    async def compute_correction(self, model_id: int, scales: FarmScales) -> Accumulator:
         """Return what `scales` change in the sums. It reads only the segments of the farms in `scales`."""
         self._require_finished()
-        indexes = sorted(set().union(*(self._farm_segments[farm] for farm in scales)))
+        indexes = sorted(set().union(*(self._farm_segments[model_id, farm] for farm in scales)))
         refs = [self.segments[index] for index in indexes]
-        return await _sum_correction(self._read_blob, self._layout, refs, scales)
+        return await _sum_correction(self._read_blob, model_id, self._layouts[model_id], refs, scales)
+
+    def _get_accumulator(self, model_id: int) -> PartitionAccumulator:
+        if model_id not in self._accumulators:
+            self._accumulators[model_id] = PartitionAccumulator(self._layouts[model_id])
+        return self._accumulators[model_id]
 
     def _is_finished(self) -> bool:
         return self._summed_segment_count == len(self.segments)
@@ -145,41 +157,48 @@ class RoundSummer:
                 await self._sum_group([[(item, None) for item in segment.batches] for segment in segments])
 
     async def _sum_group(self, group: Sequence[CheckedBatches]) -> None:
-        items = list(chain.from_iterable(group))
+        items = [item for item in chain.from_iterable(group) if item[0].model_id in self._layouts]
         batches = [accepted.batch for accepted, _ in items]
         first_rows = await process_batches(batches, lambda: list(starmap(self._add_batch, items)))
         for segment in group:
             for accepted, _ in segment:
-                self._farm_segments[accepted.farm].add(self._summed_segment_count)
+                self._farm_segments[accepted.model_id, accepted.farm].add(self._summed_segment_count)
             self._summed_segment_count += 1
         if self._update_sizes is not None:
             for (accepted, _), first_row in zip(items, first_rows, strict=True):
-                self._update_sizes.add_batch(accepted.gateway, first_row, len(accepted.sensors))
+                if accepted.model_id == DEFAULT_MODEL_ID:
+                    self._update_sizes.add_batch(accepted.gateway, first_row, len(accepted.sensors))
 
     def _add_batch(self, accepted: AcceptedBatch, decoder: BatchDecoder | None) -> BlockSums:
         """Return the batch's first block. This may run in a thread."""
         block_sums = decoder and decoder.take_sums(accepted.batch)
-        blocks, weights, sums = block_sums = block_sums or decode_block_sums(accepted.batch, self._layout)
-        self._accumulator.add_batch(accepted.farm, accepted.batch, block_sums)
+        block_sums = block_sums or decode_block_sums(accepted.batch, self._layouts[accepted.model_id])
+        blocks, weights, sums = block_sums
+        self._get_accumulator(accepted.model_id).add_batch(accepted.farm, accepted.batch, block_sums)
         self.summed_batch_count += 1
         return BlockSums(blocks, weights[:1].copy(), sums[:1].copy())
 
 
 async def read_correction(
-    read_blob: BlobReader, layout: ModelLayout, newest: BlobRef, scales: FarmScales
+    read_blob: BlobReader, model_id: int, layout: ModelLayout, newest: BlobRef, scales: FarmScales
 ) -> Accumulator:
     """Return what `scales` change in the sums of the round of `newest`, up to that segment."""
     read_blob = cache_blobs(read_blob)
-    return await _sum_correction(read_blob, layout, await _list_round(read_blob, newest), scales)
+    return await _sum_correction(read_blob, model_id, layout, await _list_round(read_blob, newest), scales)
 
 
 async def _sum_correction(
-    read_blob: BlobReader, layout: ModelLayout, refs: Sequence[BlobRef], scales: FarmScales
+    read_blob: BlobReader, model_id: int, layout: ModelLayout, refs: Sequence[BlobRef], scales: FarmScales
 ) -> Accumulator:
     correction = Accumulator(layout)
     for start in range(0, len(refs), CONCURRENT_READ_COUNT):
         segments = await _read_segments(read_blob, refs[start:][:CONCURRENT_READ_COUNT], scales)
-        items = [(accepted.farm, accepted.batch) for segment in segments for accepted in segment.batches]
+        items = [
+            (accepted.farm, accepted.batch)
+            for segment in segments
+            for accepted in segment.batches
+            if accepted.model_id == model_id
+        ]
         batches = [batch for _, batch in items]
         await process_batches(batches, partial(add_correction, correction, items, scales, layout))
     return correction

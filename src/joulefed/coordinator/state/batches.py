@@ -1,5 +1,6 @@
 """Acceptance and refusal of update batches."""
 
+from collections import ChainMap
 from collections.abc import Mapping, Sequence
 from itertools import islice
 from typing import NamedTuple
@@ -7,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from joulefed.coordinator.log.formats import AcceptedBatch
-from joulefed.coordinator.log.records import RoundEntry
+from joulefed.coordinator.log.records import RoundEntry, View
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import UNKNOWN_SENSOR, Registry
 from joulefed.learning.block_sums import BatchDecoder
@@ -15,8 +16,8 @@ from joulefed.learning.validation import find_batch_errors
 from joulefed.protocol.codec import compute_batch_digest
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Accepted, Batch, Receipt, Refusal, Refused, Reply, Retry
+from joulefed.protocol.models import get_model_index
 from joulefed.protocol.outcomes import RefusalReason, RetryCause, RoundPhase
-from joulefed.protocol.settings import ModelSettings
 
 
 class BatchCheck(NamedTuple):
@@ -35,18 +36,24 @@ def needs_check(partition: Partition, entry: RoundEntry, sender: Identity, batch
     return not all(sensor in partition.receipts for sensor in sensors)
 
 
-def check_batches(
-    batches: Sequence[Batch], digests: Sequence[bytes | None], model: ModelSettings, entry: RoundEntry
-) -> list[BatchCheck]:
+def check_batches(batches: Sequence[Batch], digests: Sequence[bytes | None], view: View) -> list[BatchCheck]:
     """`digests` has those that are already known. This reads no mutable state, so a thread may call it."""
-    decoder = BatchDecoder(model.layout)
-    errors = find_batch_errors(batches, model, entry.settings, decoder)
-    return [
-        BatchCheck(False)
-        if index in errors
-        else BatchCheck(True, digest or compute_batch_digest(batch), decoder)
-        for index, (batch, digest) in enumerate(zip(batches, digests, strict=True))
-    ]
+    checks = [BatchCheck(False)] * len(batches)
+    for model_id, state in view.round.due_models.items():
+        indexes = [index for index, batch in enumerate(batches) if batch.model_id == model_id]
+        if not indexes:
+            continue
+        specification = view.control.models[model_id].specification
+        decoder = BatchDecoder(specification.layout)
+        errors = find_batch_errors(
+            [batches[index] for index in indexes], specification, state.settings, decoder
+        )
+        for position, index in enumerate(indexes):
+            if position not in errors:
+                checks[index] = BatchCheck(
+                    True, digests[index] or compute_batch_digest(batches[index]), decoder
+                )
+    return checks
 
 
 def find_member_indexes(registry: Registry, farm_id: str, batch: Batch) -> list[int]:
@@ -92,9 +99,11 @@ class BatchValidator:
         members = [find_member_indexes(registry, sender.farm_id, batch) for sender, batch in batches]
         indexes = np.array([sensor for sensors in members for sensor in sensors], np.int64)
         found = (registry.find_gateway(sender.farm_id, sender.name) for sender, _ in batches)
-        senders = np.repeat([item.index if item else -1 for item in found], list(map(len, members)))
+        member_counts = list(map(len, members))
+        senders = np.repeat([item.index if item else -1 for item in found], member_counts)
+        models = np.repeat([get_model_index(batch.model_id) for _, batch in batches], member_counts)
         rows = ((indexes != UNKNOWN_SENSOR) & (senders >= 0)).nonzero()[0]
-        rows = rows[self._partition.ledger.find_jobs_at(indexes[rows], senders[rows])]
+        rows = rows[self._partition.ledger.find_jobs_at(indexes[rows], senders[rows], models[rows])]
         job_gateways = np.full(len(indexes), -1)  # The sender, if the member has a job or an offer there.
         job_gateways[rows] = senders[rows]
         remaining = iter(job_gateways.tolist())
@@ -121,6 +130,10 @@ class BatchValidator:
             return refuse_batch(batch, sensors, {}, RefusalReason.LATE)
         if entry.phase is not RoundPhase.OPEN:
             return refuse_batch(batch, sensors, partition.receipts, RefusalReason.LATE)
+        if batch.model_id not in entry.due_models:
+            return refuse_batch(
+                batch, sensors, ChainMap(self._new_receipts, partition.receipts), RefusalReason.NOT_ASSIGNED
+            )
         refusals = self._find_refusals(batch, sensors, job_gateways, check.is_valid)
         if refusals:
             return Refused(refusals)
@@ -130,7 +143,11 @@ class BatchValidator:
         receipt = Receipt(entry.round_id, partition.position.sequence + 1, check.digest)
         self._new_receipts.update(dict.fromkeys(sensors, receipt))
         farm = partition.registry.farms[sender.farm_id].index
-        self.accepted.append(AcceptedBatch(receipt, job_gateways[0], sensors, batch, farm, sender.serial))
+        self.accepted.append(
+            AcceptedBatch(
+                receipt, job_gateways[0], sensors, batch, farm, sender.serial, model_id=batch.model_id
+            )
+        )
         return Accepted(receipt)
 
     def _find_refusals(
@@ -139,7 +156,7 @@ class BatchValidator:
         # This reason applies to all members, since a sum does not show which one is at fault.
         is_valid = is_valid and batch.precision_bits >= self._entry.settings.precision_bits
         content_reason = None if is_valid else RefusalReason.INVALID_UPDATE
-        if batch.base_version != self._entry.version:
+        if batch.base_version != self._entry.models[batch.model_id].version:
             content_reason = RefusalReason.STALE_MODEL
         refusals = []
         seen: set[int] = set()

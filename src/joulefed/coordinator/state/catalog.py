@@ -1,16 +1,16 @@
-"""The models of a cluster, as gateways and the planner see them. No I/O."""
+"""The models of a cluster, as gateways, the planner and the operator see them. No I/O."""
 
 from joulefed.coordinator.log.catalog import ModelEntry
 from joulefed.coordinator.log.formats import GatewayEntry
-from joulefed.coordinator.log.records import Control
+from joulefed.coordinator.log.records import Control, View
 from joulefed.learning.tensors import get_model_table
-from joulefed.protocol.messages import Catalog, CatalogEntry
-from joulefed.protocol.models import ModelRole, get_model_bit
+from joulefed.protocol.messages import Catalog, CatalogEntry, ModelDeclaration
+from joulefed.protocol.models import get_model_bit
+from joulefed.protocol.operator import GatewayModel, ModelStatus
 
 
 def is_farm_selected(model: ModelEntry, farm_id: str) -> bool:
-    trial = model.use.trial
-    return trial is None or trial.includes_farm(farm_id)
+    return model.trial is None or model.trial.includes_farm(farm_id)
 
 
 def compute_model_bits(control: Control, gateway: GatewayEntry) -> int:
@@ -34,8 +34,41 @@ def build_catalog(control: Control, farm_id: str) -> Catalog:
             label_kind=model.label_kind,
             channel_names=model.channel_names,
             is_selected=is_farm_selected(model, farm_id),
-            promotion_number=model.use.promotion_number if model.use.role is ModelRole.SERVING else None,
+            promotion_number=model.use.promotion_number if model.is_serving else None,
         )
         for model in control.active_models.values()
     )
     return Catalog(control.catalog_revision, tuple(entries))
+
+
+def list_gateway_models(control: Control, gateway: GatewayEntry) -> tuple[GatewayModel, ...]:
+    models = []
+    for model_id, model in control.active_models.items():
+        if is_farm_selected(model, gateway.farm_id):
+            declaration = gateway.find_model(model_id) or ModelDeclaration(model_id)
+            can_train = gateway.can_train_model(model_id)
+            models.append(GatewayModel(model.name, can_train, declaration.fault, declaration.label_policy))
+    return tuple(models)
+
+
+def list_model_statuses(view: View) -> tuple[ModelStatus, ...]:
+    statuses = []
+    for model_id, model in view.control.models.items():
+        state = view.round.models[model_id]
+        status = ModelStatus(
+            model_id=model_id,
+            name=model.name,
+            role=model.use.role,
+            label_kind=model.label_kind,
+            trial=model.trial,
+            version=state.version,
+            oldest_version=model.oldest_version,
+            quorum=state.quorum,
+            update_count=view.sum_counts(model_id).update_count,
+            training=state.training,
+            settings=model.settings,
+            specification=model.specification,
+            channel_names=model.channel_names,
+        )
+        statuses.append(status)
+    return tuple(statuses)

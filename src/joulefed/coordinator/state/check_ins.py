@@ -108,7 +108,8 @@ def plan_check_ins(
         )
         replies = _build_replies(partition, view, requests, reports, plan, decisions, now_s)
     # Retention deletes whole rounds, so repeated check-ins would grow a paused cluster's log without bound.
-    is_logged = not (view.is_suspended and view.round.has_ended and _is_pause_long(ledger, now_s))
+    is_idle = view.is_suspended or view.round.is_skipping
+    is_logged = not (is_idle and view.round.has_ended and _is_pause_long(ledger, now_s))
     is_logged |= first_check_in_count + len(reports.releases) + len(reports.hand_overs) > 0
     is_logged |= any(request.has_profile for request in requests)
     return PlannedCheckIns(

@@ -26,6 +26,7 @@ from joulefed.protocol.messages import (
     Connected,
     Declare,
     Declared,
+    ModelDeclaration,
     Rejected,
     Request,
     RoundStatus,
@@ -139,6 +140,7 @@ class Declarations:
                 label_policy=request.label_policy,
                 scores=request.scores,
                 validation=request.validation or entry.validation,
+                models=tuple(_keep_validation(item, entry) for item in request.models),
                 label_key_id=key_id,
                 label_key_generation=generation,
                 certificate_expiry_unix_s=sender.expiry_unix_s,
@@ -146,7 +148,9 @@ class Declarations:
                 declared_at_s=self._now_s,
             )
             if request.label_key_id not in (None, key_id):
-                entry = replace(entry, label_policy=LabelPolicy.MISSING_KEY, scores=None, validation=None)
+                policy = LabelPolicy.MISSING_KEY
+                models = tuple(ModelDeclaration(item.model_id, policy, item.fault) for item in entry.models)
+                entry = replace(entry, label_policy=policy, scores=None, validation=None, models=models)
             self.gateways[sender.farm_id, sender.name] = entry
         key_id = entry.label_key_id
         if key_id is None and self._may_be_second_key(sender.farm_id, request):
@@ -173,6 +177,13 @@ class Declarations:
         ):
             key_id = request.label_key_id
         return newest.label_key_generation + (key_id != newest.label_key_id), key_id
+
+
+def _keep_validation(declaration: ModelDeclaration, entry: GatewayEntry) -> ModelDeclaration:
+    previous = entry.find_model(declaration.model_id)
+    if declaration.validation is not None or previous is None:
+        return declaration
+    return replace(declaration, validation=previous.validation)
 
 
 def _check_compatibility(request: Connect, model: ModelSettings) -> Rejected | None:

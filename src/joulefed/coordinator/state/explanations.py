@@ -152,17 +152,17 @@ def find_round_warning(view: View, now_s: float) -> str | None:
             max(forecast.reachable_count, forecast.lossless_count, forecast.tallied_counts[1])
             for forecast in forecasts
         )
-        if counts.update_count <= reachable_count < entry.quorum:
+        if counts.update_count <= reachable_count < entry.total_quorum:
             # It is no bound: it omits gateways that seem to be down, and it lags behind `counts`.
             expected = "1 update is" if round(reachable_count) == 1 else f"{reachable_count:,.0f} updates are"
             return (
                 f"About {expected} expected unless more gateways or sensors report, "
-                f"and the quorum is {entry.quorum:,}."
+                f"and the quorum is {entry.total_quorum:,}."
             )
         # Each commit renews the forecast, which allows for the jobs that are yet to be assigned.
         is_forecast_current = now_s - max(forecast.created_at_s for forecast in forecasts) < wake_end_s
     is_assignment_overdue = elapsed_s > ASSIGNMENT_WARNING_FRACTION * deadline_s and not is_forecast_current
-    if is_assignment_overdue and counts.assigned_count < entry.quorum:
+    if is_assignment_overdue and counts.assigned_count < entry.total_quorum:
         assigned = "1 job is" if counts.assigned_count == 1 else f"{counts.assigned_count:,} jobs are"
-        return f"Only {assigned} assigned, and the quorum is {entry.quorum:,}."
+        return f"Only {assigned} assigned, and the quorum is {entry.total_quorum:,}."
     return None

@@ -7,13 +7,14 @@ from itertools import islice
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from joulefed.coordinator.log.records import GatewaySerials, View
+from joulefed.coordinator.log.records import Control, GatewaySerials, View
 from joulefed.coordinator.state.batteries import (
     build_battery_statuses,
     describe_battery,
     find_mqtt_sensors,
     find_silent_sensors,
 )
+from joulefed.coordinator.state.catalog import list_gateway_models
 from joulefed.coordinator.state.explanations import describe_sensor, explain_sensor
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import (
@@ -53,7 +54,7 @@ def summarize_farms(partition: Partition, view: View, now_s: float) -> list[Farm
         times_s = [time_s for index in indexes if (time_s := registry.last_check_in_at_s[index]) is not None]
         silent_s = max(now_s - max(times_s), 0.0) if times_s else None
         loads = [
-            _describe_gateway(registry, item, job_counts[item.index], view.control.revoked_serials, now_s)
+            _describe_gateway(registry, item, job_counts[item.index], view.control, now_s)
             for item in farm.gateways.values()
         ]
         update_count = sum(registry.update_counts.get(index, 0) for index in indexes)
@@ -97,10 +98,11 @@ def _describe_gateway(
     registry: Registry,
     gateway: RegisteredGateway,
     job_count: int,
-    revoked_serials: frozenset[str],
+    control: Control,
     now_s: float,
 ) -> GatewayLoad:
     entry = gateway.entry
+    revoked_serials = control.revoked_serials
     contacts_s = (registry.last_check_in_at_s[gateway.index], entry.declared_at_s)
     return GatewayLoad(
         entry.gateway_id,
@@ -113,6 +115,7 @@ def _describe_gateway(
         certificate_expiry_unix_s=entry.certificate_expiry_unix_s or None,
         protocol_version=entry.protocol_version,
         is_revoked=entry.serial in revoked_serials,
+        models=list_gateway_models(control, entry) if control.added_models else (),
         **(asdict(entry.health) if entry.health else {}),
     )
 

@@ -23,6 +23,7 @@ from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.types import Plan, Reports, RoundSpec
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Receipt
+from joulefed.protocol.models import get_model_index
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.settings import ModelLayout
 from joulefed.storage.refs import BlobRef
@@ -31,12 +32,15 @@ from joulefed.storage.refs import BlobRef
 def advance_position(position: LogPosition, segment: StoredSegment, ref: BlobRef) -> LogPosition:
     """Return the end of the log once `segment`, stored as `ref`, follows `position`."""
     if segment.opened is not None:
-        position = replace(position, round_id=segment.round_id, counts=Counts(), update_segment=None)
+        position = replace(
+            position, round_id=segment.round_id, counts=Counts(), added_counts=None, update_segment=None
+        )
     return replace(
         position,
         sequence=position.sequence + 1,
         newest=ref,
         counts=segment.counts or position.counts + _count_increase(segment),
+        added_counts=segment.added_counts or position.added_counts,
         update_segment=ref if segment.batches else position.update_segment,
     )
 
@@ -51,7 +55,11 @@ def _count_increase(segment: StoredSegment) -> Counts:
 def record_updates(ledger: Ledger, batches: Sequence[StoredBatch], now_s: float) -> None:
     if batches:
         sensors = np.fromiter(chain.from_iterable(accepted.sensors for accepted in batches), np.int64)
-        ledger.record_updates(sensors, now_s, np.array([accepted.gateway for accepted in batches]))
+        gateways = np.array([accepted.gateway for accepted in batches])
+        models = np.repeat(
+            [get_model_index(item.model_id) for item in batches], [len(item.sensors) for item in batches]
+        )
+        ledger.record_updates(sensors, now_s, gateways, models)
 
 
 def record_inputs(ledger: Ledger, segment: StoredSegment) -> tuple[Reports, Plan] | None:

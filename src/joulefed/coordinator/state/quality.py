@@ -10,7 +10,7 @@ from msgspec.structs import astuple, replace
 
 from joulefed.coordinator.log.records import Control
 from joulefed.coordinator.state.partition import Partition
-from joulefed.coordinator.state.validation import collect_validations
+from joulefed.coordinator.state.validation import collect_comparisons, collect_validations
 from joulefed.learning.blocks import Floats
 from joulefed.planner.types import Records
 from joulefed.protocol.messages import LossSums
@@ -49,8 +49,18 @@ def collect_figures(partition: Partition, control: Control, now_s: float) -> Gat
             rows.append(
                 (*sums, min(update_counts[index], len(registry.farms[entry.farm_id].sensors)), norms[index])
             )
-    validation = collect_validations(registry, control, now_s)
-    return GatewayFigures(names, np.array(rows, FIGURES_DTYPE).tobytes(), has_randomized_labels, validation)
+    models = control.active_models.values()
+    return GatewayFigures(
+        names,
+        np.array(rows, FIGURES_DTYPE).tobytes(),
+        has_randomized_labels,
+        {
+            model.model_id: collect_validations(registry, control, model, now_s)
+            for model in models
+            if model.specification.is_validated
+        },
+        {model.model_id: collect_comparisons(registry, control, model, now_s) for model in models},
+    )
 
 
 def assess_quality(parts: Sequence[GatewayFigures]) -> Quality:

@@ -152,6 +152,7 @@ def remove_scores(checkpoint: Checkpoint) -> Checkpoint:
     registry = msgspec.msgpack.decode(state.registry, type=Registry)
     for farm in registry.farms.values():
         for gateway in farm.gateways.values():
-            gateway.entry = replace(gateway.entry, scores=None, validation=None)
+            models = tuple(replace(item, validation=None, comparison=None) for item in gateway.entry.models)
+            gateway.entry = replace(gateway.entry, scores=None, validation=None, models=models)
     stripped = replace(state, registry=msgspec.msgpack.encode(registry))
     return replace(stripped.compress_state(), planner=checkpoint.planner, estimates=checkpoint.estimates)

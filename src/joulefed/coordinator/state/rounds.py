@@ -3,13 +3,16 @@
 import msgspec
 from msgspec.structs import replace
 
-from joulefed.coordinator.log.records import Counts, RoundEntry, View
+from joulefed.coordinator.log.catalog import ModelEntry
+from joulefed.coordinator.log.records import RoundEntry, View
+from joulefed.coordinator.state.catalog import list_model_statuses
 from joulefed.coordinator.state.explanations import find_round_warning
-from joulefed.coordinator.state.validation import choose_scoring_modulus
 from joulefed.planner.cohorts import choose_cohort
-from joulefed.planner.quorum import choose_quorum
-from joulefed.protocol.messages import ModelTerms, RoundStatus, VersionCopy
-from joulefed.protocol.operator import AbandonReason, ClusterStatus, RoundKind, RoundSummary
+from joulefed.planner.models import is_round_complete
+from joulefed.planner.quorum import choose_quorums
+from joulefed.protocol.messages import RoundStatus
+from joulefed.protocol.models import DEFAULT_MODEL_ID
+from joulefed.protocol.operator import ClusterStatus
 from joulefed.protocol.outcomes import PolicyName, RoundPhase
 from joulefed.protocol.settings import RoundSettings
 from joulefed.storage.refs import BlobRef
@@ -64,8 +67,8 @@ def get_announcement_time(view: View) -> float:
 
 def _is_forecast_pending(view: View) -> bool:
     """Return whether a head still lacks the forecast by which `min_quorum` lowers the next quorum."""
-    settings = view.round.settings
-    return settings.lowest_quorum < settings.quorum and any(
+    settings = (view.round.models[model_id].settings for model_id in view.control.active_models)
+    return any(item.lowest_quorum < item.quorum for item in settings) and any(
         head.sensor_count and not head.forecast.has_forecast for head in view.heads
     )
 
@@ -85,11 +88,22 @@ def is_cleanup_due(view: View) -> bool:
 
 def is_closing_due(view: View, now_s: float) -> bool:
     entry = view.round
-    return entry.phase is RoundPhase.OPEN and (has_quorum(view) or now_s >= entry.close_by_s)
+    return entry.phase is RoundPhase.OPEN and (is_complete(view) or now_s >= entry.close_by_s)
 
 
-def has_quorum(view: View) -> bool:
-    return view.sum_counts().update_count >= view.round.quorum
+def is_complete(view: View) -> bool:
+    """Return whether waiting can publish no further model. One that was retired meanwhile gets no job."""
+    if all(has_quorum(view, key) for key in view.round.due_models if key in view.control.active_models):
+        return True
+    models = view.round.build_spec().list_models()
+    update_counts = [view.sum_counts(model.model_id).update_count for model in models]
+    return is_round_complete(
+        view.round.round_id, models, update_counts, [head.forecast for head in view.heads]
+    )
+
+
+def has_quorum(view: View, model_id: int = DEFAULT_MODEL_ID) -> bool:
+    return view.sum_counts(model_id).update_count >= view.round.models[model_id].quorum
 
 
 def count_farms(view: View) -> int:
@@ -100,58 +114,51 @@ def count_farms(view: View) -> int:
 
 
 def open_round(view: View, now_s: float, unix_s: float, time_scale: float = 1.0) -> RoundEntry:
-    """Return the next round. It is open from its announcement, but no job starts before `opened_at_s`."""
+    """Return the next round. It is open from its announcement, but no job starts before `opened_at_s`.
+
+    If no model is due, return the ended round with the following opening. The sensors still wake in between.
+    """
     settings = view.control.settings
     scheduled_at_s = view.round.next_open_at_s
+    opened_at_s = max(now_s, scheduled_at_s)
     is_on_schedule = now_s - scheduled_at_s <= MAX_LATENESS_FRACTION * settings.period_s
+    next_open_at_s = (scheduled_at_s if is_on_schedule else now_s) + settings.period_s
+    due_models = [model for model in view.control.active_models.values() if _is_due(view, model, opened_at_s)]
+    if not due_models:
+        return replace(view.round, next_open_at_s=next_open_at_s, is_skipping=True)
     # A split starts without estimates, so the other partitions' forecasts then cover only some farms.
     is_splitting = len({head.position.split_count for head in view.heads}) > 1
     forecasts = [head.forecast for head in view.heads]
+    chosen = choose_quorums([model.settings for model in due_models], [] if is_splitting else forecasts)
+    quorums = {model.model_id: quorum for model, quorum in zip(due_models, chosen, strict=True)}
+    states = (
+        replace(view.round.models[model_id], settings=model.settings, quorum=quorums.get(model_id, 0))
+        for model_id, model in view.control.models.items()
+    )
     previous_delay_s = view.round.closed_at_s - view.round.opened_at_s
     return replace(
-        view.round,
+        view.round.replace_models(*states),
         round_id=view.round.round_id + 1,
         phase=RoundPhase.OPEN,
-        quorum=choose_quorum(settings, [] if is_splitting else forecasts),
-        cohort=choose_cohort(settings, forecasts, view.round.cohort, previous_delay_s),
-        settings=settings,
-        opened_at_s=max(now_s, scheduled_at_s),
+        cohort=choose_cohort(settings, forecasts, view.round.cohort, previous_delay_s, sum(chosen)),
+        opened_at_s=opened_at_s,
         opened_unix_s=unix_s + max(scheduled_at_s - now_s, 0.0) / time_scale,
-        next_open_at_s=(scheduled_at_s if is_on_schedule else now_s) + settings.period_s,
+        next_open_at_s=next_open_at_s,
+        is_skipping=False,
     )
+
+
+def _is_due(view: View, model: ModelEntry, opened_at_s: float) -> bool:
+    """A model trains in the round that is nearest to the end of its period, and then until it publishes."""
+    state = view.round.models[model.model_id]
+    period_s = model.settings.training_period_s
+    if state.training.is_resting:
+        return False
+    return period_s is None or opened_at_s - state.trained_at_s >= period_s - model.settings.period_s / 2
 
 
 def close_round(view: View, now_s: float) -> RoundEntry:
     return replace(view.round, phase=RoundPhase.CLOSED, closed_at_s=now_s)
-
-
-def summarize_round(view: View, now_s: float) -> RoundSummary:
-    """Return the outcome of the closed round in `view`, whose set of updates is frozen."""
-    entry, counts = view.round, view.sum_counts()
-    is_published = has_quorum(view)
-    delay_s = now_s - entry.opened_at_s
-    return RoundSummary(
-        round_id=entry.round_id,
-        kind=RoundKind.TRAINING,
-        phase=RoundPhase.PUBLISHED if is_published else RoundPhase.ABANDONED,
-        version=entry.version + is_published,
-        opened_unix_s=entry.opened_unix_s,
-        quorum=entry.quorum,
-        is_quorum_lowered=entry.quorum < entry.settings.quorum,
-        farm_count=count_farms(view),
-        owners=tuple(head.owner for head in view.heads),
-        close_delay_s=entry.closed_at_s - entry.opened_at_s,
-        publish_delay_s=delay_s if is_published else None,
-        is_deadline_missed=not is_published or delay_s > entry.settings.deadline_s,
-        abandon_reason=None if is_published else _find_abandon_reason(counts, entry.quorum),
-        **msgspec.structs.asdict(counts),
-    )
-
-
-def _find_abandon_reason(counts: Counts, quorum: int) -> AbandonReason:
-    if counts.check_in_count == 0:
-        return AbandonReason.NO_CHECK_INS
-    return AbandonReason.TOO_FEW_ELIGIBLE if counts.assigned_count < quorum else AbandonReason.TOO_MANY_LOST
 
 
 def compute_wake_delay(view: View, now_s: float) -> float:
@@ -160,6 +167,13 @@ def compute_wake_delay(view: View, now_s: float) -> float:
     if delay_s > 0:
         return delay_s
     return delay_s % view.control.settings.period_s if view.is_suspended else OVERDUE_POLL_S
+
+
+def keep_schedule(view: View, entry: RoundEntry, now_s: float) -> RoundEntry:
+    """Return `entry`, which may end the rest of `view`, with an opening at which the sensors are awake."""
+    if view.control.is_paused or not view.is_suspended or view.round.next_open_at_s > now_s:
+        return entry
+    return replace(entry, next_open_at_s=now_s + compute_wake_delay(view, now_s))
 
 
 def build_round_status(view: View, now_s: float) -> RoundStatus:
@@ -180,28 +194,6 @@ def build_round_status(view: View, now_s: float) -> RoundStatus:
     )
 
 
-def build_model_terms(view: View, version_id: int) -> tuple[ModelTerms, ...]:
-    """`version_id` is that of the newest version."""
-    entry = view.round
-    training = entry.training
-    copy = None
-    if training.last_copy is not None and training.last_copy[0] == entry.version:
-        copy = VersionCopy(entry.version, version_id, training.last_copy[1])
-    is_custom = view.control.model.is_validated
-    gateway_count = sum(head.gateway_count for head in view.heads) if is_custom else 0
-    terms = ModelTerms(
-        noise_std=entry.settings.noise_std,
-        quorum=entry.settings.quorum if is_custom else 0,
-        hyperparameters=entry.settings.hyperparameters or None,
-        best_version=training.best_version,
-        pinned_version=training.pinned_version,
-        rollback_version=training.rollback_version,
-        copy=copy,
-        scoring_modulus=choose_scoring_modulus(gateway_count),
-    )
-    return () if terms == ModelTerms() else (terms,)
-
-
 def build_cluster_status(view: View, now_s: float) -> ClusterStatus:
     entry = view.round
     return ClusterStatus(
@@ -209,7 +201,7 @@ def build_cluster_status(view: View, now_s: float) -> ClusterStatus:
         round_id=entry.round_id,
         model_version=entry.version,
         phase=entry.phase,
-        quorum=entry.quorum,
+        quorum=entry.total_quorum,
         elapsed_s=now_s - entry.opened_at_s,
         deadline_s=entry.settings.deadline_s,
         next_round_after_s=compute_wake_delay(view, now_s),
@@ -223,6 +215,8 @@ def build_cluster_status(view: View, now_s: float) -> ClusterStatus:
         command_count=view.commands.count,
         awaits_revocations=view.control.awaits_revocations,
         training=entry.training,
+        models=list_model_statuses(view),
+        slow_replicas=tuple(view.slow_replicas.values()),
         needs_validation=view.control.model.is_validated,
         quarantined_farm_ids=tuple(sorted(view.control.quarantined_farm_ids)),
         **msgspec.structs.asdict(view.sum_counts()),

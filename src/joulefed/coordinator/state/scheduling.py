@@ -109,8 +109,11 @@ def choose_next_action(state: OwnerState, now_s: float, time_s: float) -> Action
 
 def count_missing_updates(view: View) -> float:
     """Return one partition's share of the updates that the quorum lacks; infinity if no round is open."""
-    is_open = view.round.phase is RoundPhase.OPEN
-    return (view.round.quorum - view.sum_counts().update_count) / len(view.heads) if is_open else math.inf
+    if view.round.phase is not RoundPhase.OPEN:
+        return math.inf
+    states = view.round.due_models.values()
+    missing_counts = (max(state.quorum - view.sum_counts(state.model_id).update_count, 0) for state in states)
+    return sum(missing_counts) / len(view.heads)
 
 
 def is_commit_urgent(queue: QueueLoad, missing_update_count: float) -> bool:

@@ -6,7 +6,7 @@ from contextlib import ExitStack, contextmanager
 
 import numpy as np
 
-from joulefed.coordinator.log.formats import Segment
+from joulefed.coordinator.log.formats import AcceptedBatch, Segment
 from joulefed.coordinator.log.records import Counts, View
 from joulefed.coordinator.state.batches import BatchCheck, BatchValidator, check_batches
 from joulefed.coordinator.state.check_ins import PlannedCheckIns, plan_check_ins
@@ -18,6 +18,7 @@ from joulefed.coordinator.state.rounds import build_round_status
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, CheckIns, Connect, Declare, Rejected, Reply
+from joulefed.protocol.models import DEFAULT_MODEL_ID, MAX_MODEL_COUNT, get_model_index
 from joulefed.protocol.outcomes import Mode, RoundPhase
 
 LoggedRequest = Connect | Declare | CheckIns | Batch
@@ -100,7 +101,7 @@ def propose_segment(
     if batches:
         if batch_checks is None:
             contents = [batch for _, batch in batches.values()]
-            checks = check_batches(contents, [None] * len(contents), view.control.model, view.round)
+            checks = check_batches(contents, [None] * len(contents), view)
         else:
             checks = [batch_checks.get(index, BatchCheck(False)) for index in batches]
         replies.update(zip(batches, validator.decide_batches(list(batches.values()), checks), strict=True))
@@ -116,6 +117,9 @@ def propose_segment(
             now_s=now_s,
             plan=planned.entry,
             counts=counts,
+            added_counts=_count_added_models(partition, view, planned, validator.accepted)
+            if counts
+            else None,
             batches=tuple(validator.accepted),
             lost_sensors=planned.lost_sensors,
             gateways=tuple(declarations.gateways.values()),
@@ -129,6 +133,25 @@ def propose_segment(
             yield segment, (replies.get(index) or next(decisions) for index in indexes)
         finally:
             partition.proposal = None
+
+
+def _count_added_models(
+    partition: Partition, view: View, planned: PlannedCheckIns, batches: Sequence[AcceptedBatch]
+) -> dict[int, Counts] | None:
+    """Return the part of `_count_totals` of each due model besides model 0. Their jobs are offloads."""
+    model_ids = [model_id for model_id in view.round.due_models if model_id != DEFAULT_MODEL_ID]
+    if not model_ids or view.round.phase is not RoundPhase.OPEN:
+        return None
+    job_counts = partition.ledger.count_model_jobs()
+    if planned.arrays:
+        job_counts += np.bincount(planned.arrays[1].assignments["model"], minlength=MAX_MODEL_COUNT)
+    counts = {}
+    for model_id in model_ids:
+        job_count = job_counts.item(get_model_index(model_id))
+        update_count = partition.position.get_counts(model_id).update_count
+        update_count += sum(len(item.sensors) for item in batches if item.model_id == model_id)
+        counts[model_id] = Counts(0, job_count, job_count, update_count)
+    return counts
 
 
 def _count_totals(partition: Partition, view: View, planned: PlannedCheckIns) -> Counts:

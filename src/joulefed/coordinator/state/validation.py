@@ -15,9 +15,13 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from joulefed.coordinator.log.catalog import ModelEntry
 from joulefed.coordinator.log.records import Control, View
-from joulefed.coordinator.state.registry import Registry
+from joulefed.coordinator.state.catalog import is_farm_selected
+from joulefed.coordinator.state.registry import RegisteredFarm, Registry
 from joulefed.learning.blocks import Floats
+from joulefed.protocol.models import Comparison
+from joulefed.protocol.operator import ModelComparison
 from joulefed.protocol.settings import RoundSettings
 from joulefed.protocol.training import (
     MAX_METRIC_COUNT,
@@ -51,29 +55,82 @@ def choose_scoring_modulus(gateway_count: int) -> int:
     return 1 << math.ceil(math.log2(max(gateway_count / MAX_SCORING_GATEWAY_COUNT, 1)))
 
 
-def collect_validations(registry: Registry, control: Control, now_s: float) -> ValidationFigures:
-    if not control.model.is_validated:
-        return ValidationFigures()
+def collect_validations(
+    registry: Registry, control: Control, model: ModelEntry, now_s: float
+) -> ValidationFigures:
     farms = []
     unscored_farm_count = 0
     label_digest = 0
-    for farm_id, farm in registry.farms.items():
-        if farm_id in control.quarantined_farm_ids:
-            continue
+    for farm in _select_farms(registry, control, model):
         validations = []
         has_labels = False
         for gateway in farm.gateways.values():
             entry = gateway.entry
-            if entry.validation and entry.serial not in control.revoked_serials:
-                label_digest += entry.validation.label_tag
-            if entry.can_serve_jobs and registry.is_active(gateway, control.revoked_serials, now_s):
+            declaration = entry.find_model(model.model_id)
+            validation = declaration.validation if declaration else None
+            if validation and entry.serial not in control.revoked_serials:
+                label_digest += validation.label_tag
+            can_train = entry.can_train_model(model.model_id)
+            if can_train and registry.is_active(gateway, control.revoked_serials, now_s):
                 has_labels = True
-                if entry.validation:
-                    validations.append(entry.validation)
+                if validation:
+                    validations.append(validation)
         if scored := tuple(item for item in validations if item.label_count and item.losses):
             farms.append(scored)
         unscored_farm_count += has_labels and not validations
     return ValidationFigures(tuple(farms), unscored_farm_count, label_digest % _DIGEST_MODULUS)
+
+
+def collect_comparisons(
+    registry: Registry, control: Control, model: ModelEntry, now_s: float
+) -> list[list[Comparison]]:
+    """Return, by farm, its active gateways' comparisons of `model` with the one that serves now."""
+    serving = control.find_serving_model(model.label_kind)
+    if serving is None or model.is_serving:
+        return []
+    farms = []
+    for farm in _select_farms(registry, control, model):
+        declarations = (
+            gateway.entry.find_model(model.model_id)
+            for gateway in farm.gateways.values()
+            if registry.is_active(gateway, control.revoked_serials, now_s)
+        )
+        comparisons = [item.comparison for item in declarations if item and item.comparison]
+        farms.append([item for item in comparisons if item.serving_model_id == serving.model_id])
+    return list(filter(None, farms))
+
+
+def compare_models(farms: Sequence[Sequence[Comparison]], name: str, serving_name: str) -> ModelComparison:
+    """Return the fleet's result, with the same bounds on one farm's influence as a version's score."""
+    label_counts = []
+    losses = []
+    changes = []
+    for farm in farms:
+        counts = [item.label_count for item in farm]
+        label_counts.append(sum(counts))
+        losses.append(float(np.average([item.loss for item in farm], weights=counts)))
+        changes.append(float(np.average([item.loss - item.serving_loss for item in farm], weights=counts)))
+    weights = _limit_weights(label_counts)
+    loss, _ = _estimate_mean(losses, weights)
+    loss_change, standard_error = _estimate_mean(changes, weights)
+    return ModelComparison(
+        name=name,
+        serving_name=serving_name,
+        version=max(item.version for farm in farms for item in farm),
+        loss=loss,
+        loss_change=loss_change,
+        standard_error=standard_error if len(farms) > 1 else None,
+        label_count=sum(label_counts),
+        farm_count=len(farms),
+    )
+
+
+def _select_farms(registry: Registry, control: Control, model: ModelEntry) -> list[RegisteredFarm]:
+    return [
+        farm
+        for farm_id, farm in registry.farms.items()
+        if farm_id not in control.quarantined_farm_ids and is_farm_selected(model, farm_id)
+    ]
 
 
 def merge_figures(parts: Sequence[ValidationFigures]) -> ValidationFigures:
@@ -138,18 +195,20 @@ def record_rollback(state: TrainingState, version: int, is_pinned: bool) -> Trai
     )
 
 
-def find_renumbering(view: View) -> tuple[int, TrainingState] | None:
-    """Return a kept version to republish after a restore, and the state after that.
+def find_renumbering(view: View) -> tuple[int, int, TrainingState] | None:
+    """Return a model's id, a kept version to republish after a restore, and the state after that.
 
     Forecasts may have shown higher numbers since the backup, and they never return to a lower one.
     """
-    state = view.round.training
-    served_version = state.served_version
-    if served_version is None or served_version >= view.control.restored_round_id:
-        return None
     if view.control.awaits_revocations or not view.round.has_ended:
         return None
-    return served_version, record_rollback(state, view.round.version + 1, state.pinned_version is not None)
+    for model_id in view.control.active_models:
+        state = view.round.models[model_id]
+        served_version = state.training.served_version
+        if served_version is not None and served_version < view.control.restored_round_id:
+            is_pinned = state.training.pinned_version is not None
+            return model_id, served_version, record_rollback(state.training, state.version + 1, is_pinned)
+    return None
 
 
 def score_version(figures: ValidationFigures, version: int, best_version: int | None) -> VersionScore | None:
@@ -159,24 +218,32 @@ def score_version(figures: ValidationFigures, version: int, best_version: int | 
     possible_count = len(figures.farms) + figures.unscored_farm_count
     if len(results) <= len(figures.farms) / 2 or len(results) < min(MIN_FARM_COUNT, possible_count):
         return None
-    label_counts = np.array([result.label_count for result in results])
-    weights = np.minimum(label_counts, MAX_WEIGHT_RATIO * np.median(label_counts))
+    weights = _limit_weights([result.label_count for result in results])
     if weights.sum() < MIN_LABEL_COUNT:
         return None
-    changes = _clip_extremes([result.loss_change for result in results])
-    loss_change = float(np.average(changes, weights=weights))
-    squared_deviation = np.square(weights * (changes - loss_change)).sum()
-    standard_error = math.sqrt(squared_deviation * len(results) / max(len(results) - 1, 1)) / weights.sum()
+    loss_change, standard_error = _estimate_mean([result.loss_change for result in results], weights)
     is_gain = bool(loss_change < -MIN_GAIN_STANDARD_ERRORS * standard_error)
     return VersionScore(
         version=version,
-        loss=float(np.average(_clip_extremes([result.loss for result in results]), weights=weights)),
+        loss=_estimate_mean([result.loss for result in results], weights)[0],
         is_best=is_gain or version == compared_version,
         loss_change=None if version == compared_version else loss_change,
         label_count=int(weights.sum()),
         farm_count=len(results),
         metrics=_merge_metrics(results),
     )
+
+
+def _limit_weights(label_counts: Sequence[int]) -> Floats:
+    return np.minimum(label_counts, MAX_WEIGHT_RATIO * np.median(label_counts))
+
+
+def _estimate_mean(values: Sequence[float], weights: Floats) -> tuple[float, float]:
+    """Return the weighted mean of the farms' winsorized `values`, and its standard error."""
+    clipped = _clip_extremes(values)
+    mean = float(np.average(clipped, weights=weights))
+    squared_deviation = np.square(weights * (clipped - mean)).sum()
+    return mean, math.sqrt(squared_deviation * len(values) / max(len(values) - 1, 1)) / float(weights.sum())
 
 
 def _compute_input_digest(figures: ValidationFigures, settings: RoundSettings) -> int:

@@ -102,7 +102,7 @@ class PartitionOwner:
         if (
             isinstance(request, Batch)
             and self._tracker.view.round.phase is RoundPhase.OPEN
-            and self.log.stager.claim_batch(sender, request)
+            and self.log.stager.claim_batch(sender, request, self._tracker.view)
         ):
             staging = asyncio.create_task(self.log.stager.stage_batch(request, self._tracker.view))
             staging.add_done_callback(partial(self._finish_staging, sender, request, send_reply))
@@ -167,9 +167,11 @@ class PartitionOwner:
         if self.summer is not None and self.summer.segments[:1] != segments[:1]:
             self._discard_summer()
         if segments:
-            self.summer = self.summer or RoundSummer(
-                self._read_blob, partition.layout, partition.update_sizes
-            )
+            if self.summer is None:
+                layouts = {
+                    key: item.specification.layout for key, item in self._tracker.view.control.models.items()
+                }
+                self.summer = RoundSummer(self._read_blob, layouts, partition.update_sizes)
             for ref in segments[len(self.summer.segments) :]:
                 self.summer.add_segment(ref, newest_batches if ref == segments[-1] else None)
 
@@ -300,7 +302,7 @@ class PartitionOwner:
             await self.summer.wait_for_cache_room()
 
         def check_part(part: slice) -> Iterable[tuple[int, BatchCheck]]:
-            checks = check_batches(batches[part], digests[part], view.control.model, view.round)
+            checks = check_batches(batches[part], digests[part], view)
             return zip(indexes[part], checks, strict=True)
 
         if not are_batches_large(batches):

@@ -42,7 +42,6 @@ from joulefed.coordinator.worker.leader import Leader
 from joulefed.coordinator.worker.owner import PartitionOwner
 from joulefed.coordinator.worker.quality_monitor import QualityMonitor
 from joulefed.coordinator.worker.sums import SumsService
-from joulefed.coordinator.worker.sums_collector import SumsCollector
 from joulefed.coordinator.worker.views import RETRY_INTERVAL_S, MetadataUnavailableError, ViewTracker
 from joulefed.errors import UnavailableError
 from joulefed.protocol.endpoints import (
@@ -54,6 +53,7 @@ from joulefed.protocol.endpoints import (
 )
 from joulefed.protocol.membership import Membership
 from joulefed.protocol.operator import Parameters
+from joulefed.protocol.settings import ModelLayout
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.runtime.timeouts import limit_wait
 from joulefed.storage.metadata import MEMBERS_KEY
@@ -159,7 +159,10 @@ class Worker:
 
     @cached_property
     def sums(self) -> SumsService:
-        return SumsService(self.process_workers, self.tracker.view.control.model.layout, self.call_owner)
+        return SumsService(self.process_workers, self._get_layout, self.call_owner)
+
+    def _get_layout(self, model_id: int) -> ModelLayout:
+        return self.tracker.view.control.models[model_id].specification.layout
 
     async def call_owner(
         self,
@@ -324,5 +327,4 @@ class Worker:
             if self.index == 0:
                 monitor = QualityMonitor(self.tracker, self._fetch_figures)
                 group.create_task(monitor.follow_rounds())
-                collector = SumsCollector(self.tracker, self.sums, self.blobs.read_blob)
-                group.create_task(Leader(self.tracker, self.blobs, collector, monitor).run_rounds())
+                group.create_task(Leader(self.tracker, self.blobs, self.sums, monitor).run_rounds())

@@ -25,7 +25,7 @@ class QualityMonitor:
     def __init__(self, tracker: ViewTracker, fetch_figures: Callable[[int], Awaitable[bytes]]) -> None:
         """`fetch_figures` asks the owner of a partition."""
         self.quality: Quality | None = None
-        self.validation: ValidationFigures | None = None
+        self.validations: dict[int, ValidationFigures] = {}  # By model id.
         self._has_new_figures = asyncio.Event()
         self._tracker = tracker
         self._fetch_figures = fetch_figures
@@ -42,7 +42,11 @@ class QualityMonitor:
                 continue
             figures = [msgspec.msgpack.decode(part, type=GatewayFigures) for part in parts]
             self.quality = assess_quality(figures)
-            self.validation = merge_figures([item.validation for item in figures])
+            self.validations = {
+                model_id: merge_figures([item.validations[model_id] for item in figures])
+                for model_id in figures[0].validations
+                if all(model_id in item.validations for item in figures)  # An owner's view may lag.
+            }
             self._has_new_figures.set()
             await self._wait_until_due(view.round.round_id, started_at_s)
 
@@ -61,7 +65,8 @@ class QualityMonitor:
 
 
 def _get_collection_time(view: View, collected_at_s: float) -> float:
-    if not (view.control.model.is_validated and view.round.has_ended):
+    is_validated = any(model.specification.is_validated for model in view.control.active_models.values())
+    if not (is_validated and view.round.has_ended):
         return math.inf
     if view.is_suspended:
         return collected_at_s + max(view.control.settings.period_s / COLLECTIONS_PER_SUSPENDED_PERIOD, 0.1)

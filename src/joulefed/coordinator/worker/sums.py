@@ -31,28 +31,34 @@ class SumsService:
     """`workers` has those of this process, by partition. Its own partitions need no request."""
 
     def __init__(
-        self, workers: Mapping[int, SummerSource], layout: ModelLayout, call_owner: OwnerCaller
+        self,
+        workers: Mapping[int, SummerSource],
+        get_layout: Callable[[int], ModelLayout],
+        call_owner: OwnerCaller,
     ) -> None:
-        self.layout = layout
+        self.get_layout = get_layout  # By model id.
         self._workers = workers
         self._call_owner = call_owner
-        sums_bytes = 8 * layout.block_count * layout.block_size
-        self._sums_timeout_s = RESPONSE_TIMEOUT_S + sums_bytes / MIN_SUMS_BYTES_PER_S
 
     async def report_shares(self, partition: int, query: SharesQuery) -> SharesReply:
         summer = self._get_summer(partition, query.digest)
         shares = None
         if await summer.wait_until_summed(LONG_POLL_TIMEOUT_S):
-            shares = (await summer.summarize_sums()).shares.tobytes()
+            shares = (await summer.summarize_sums(query.model_id)).shares.tobytes()
         return SharesReply(min(self._workers), summer.summed_batch_count, shares)
 
     async def merge_sums(self, query: SumsQuery) -> Accumulator:
-        own = [self._get_summer(partition, digest).get_total() for partition, digest in query.digests.items()]
+        own = [
+            self._get_summer(partition, digest).get_total(query.model_id)
+            for partition, digest in query.digests.items()
+        ]
         parts = await asyncio.gather(merge_accumulators(own), *map(self.fetch_sums, query.children))
         return await merge_accumulators(parts)
 
     async def compute_correction(self, partition: int, query: CorrectionQuery) -> Accumulator:
-        return await self._get_summer(partition, query.digest).compute_correction(query.scales)
+        return await self._get_summer(partition, query.digest).compute_correction(
+            query.model_id, query.scales
+        )
 
     async def fetch_shares(self, partition: int, query: SharesQuery) -> SharesReply:
         if self.is_local(partition):
@@ -77,8 +83,10 @@ class SumsService:
     async def _fetch_accumulator(
         self, partition: int, endpoint: Endpoint[Any, bytes], query: SumsQuery | CorrectionQuery
     ) -> Accumulator:
-        data = await self._call_owner(partition, endpoint, query, self._sums_timeout_s)
-        return Accumulator.from_bytes(data, self.layout)
+        layout = self.get_layout(query.model_id)
+        size_bytes = 8 * layout.block_count * layout.block_size
+        timeout_s = RESPONSE_TIMEOUT_S + size_bytes / MIN_SUMS_BYTES_PER_S
+        return Accumulator.from_bytes(await self._call_owner(partition, endpoint, query, timeout_s), layout)
 
     def _get_summer(self, partition: int, digest: str) -> RoundSummer:
         summer = self._workers[partition].get_summer() if partition in self._workers else None

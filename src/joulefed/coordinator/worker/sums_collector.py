@@ -68,10 +68,16 @@ class _OwnerProgress:
 
 
 class SumsCollector:
-    def __init__(self, tracker: ViewTracker, service: SumsService, read_blob: BlobReader) -> None:
+    """Collects the sums of one model."""
+
+    def __init__(
+        self, tracker: ViewTracker, service: SumsService, read_blob: BlobReader, model_id: int
+    ) -> None:
         self._tracker = tracker
         self._service = service
         self._read_blob = read_blob
+        self._model_id = model_id
+        self._layout = service.get_layout(model_id)
 
     async def collect_sums(self, update_segments: Sequence[BlobRef], farm_count: int) -> Accumulator:
         """Return the round's sums, in which no farm exceeds its share of a block's weight."""
@@ -79,7 +85,7 @@ class SumsCollector:
         parts, corrections = await gather_or_cancel(
             self._fetch_all_sums(sources), self._fetch_corrections(sources, farm_count)
         )
-        return await merge_accumulators([*parts, *corrections] or [Accumulator(self._service.layout)])
+        return await merge_accumulators([*parts, *corrections] or [Accumulator(self._layout)])
 
     async def _find_source(self, ref: BlobRef, failed_owners: Collection[str | None] = ()) -> _Source:
         progress = _OwnerProgress()
@@ -109,7 +115,7 @@ class SumsCollector:
     async def _request_shares(self, ref: BlobRef) -> SharesReply | None:
         try:
             return await wait_for_first(
-                self._service.fetch_shares(ref.partition, SharesQuery(ref.digest)),
+                self._service.fetch_shares(ref.partition, SharesQuery(ref.digest, self._model_id)),
                 self._raise_at_takeover([ref.partition]),
             )
         except UnavailableError:
@@ -119,11 +125,12 @@ class SumsCollector:
         while True:
             await progress.is_stalled.wait()
             summer = await wait_for_first(
-                RoundSummer.read_log(self._read_blob, self._service.layout, ref), progress.is_advancing.wait()
+                RoundSummer.read_log(self._read_blob, {self._model_id: self._layout}, ref),
+                progress.is_advancing.wait(),
             )
             if isinstance(summer, RoundSummer):
                 logger.warning("sums_recomputed", source_partition=ref.partition)
-                sums = await summer.summarize_sums()
+                sums = await summer.summarize_sums(self._model_id)
                 return _Source(ref, sums.shares, sums.accumulator)
 
     async def _raise_at_takeover(self, partitions: Collection[int]) -> NoReturn:
@@ -171,7 +178,8 @@ class SumsCollector:
 
     async def _request_sums(self, tree: SumsQuery) -> Accumulator:
         return await wait_for_first(
-            self._service.fetch_sums(tree), self._raise_at_takeover(_list_partitions(tree))
+            self._service.fetch_sums(_select_model(tree, self._model_id)),
+            self._raise_at_takeover(_list_partitions(tree)),
         )
 
     async def _fetch_corrections(self, sources: Sequence[_Source], farm_count: int) -> list[Accumulator]:
@@ -187,10 +195,12 @@ class SumsCollector:
         if scale_count <= MAX_QUERY_SCALE_COUNT or self._service.is_local(ref.partition):
             with suppress(UnavailableError):
                 return await wait_for_first(
-                    self._service.fetch_correction(ref.partition, CorrectionQuery(ref.digest, scales)),
+                    self._service.fetch_correction(
+                        ref.partition, CorrectionQuery(ref.digest, scales, self._model_id)
+                    ),
                     self._raise_at_takeover([ref.partition]),
                 )
-        return await read_correction(self._read_blob, self._service.layout, ref, scales)
+        return await read_correction(self._read_blob, self._model_id, self._layout, ref, scales)
 
 
 def build_trees(digests: Mapping[_Process, dict[int, str]], leader_name: str | None) -> list[SumsQuery]:
@@ -209,6 +219,10 @@ def _group_trees(trees: Sequence[SumsQuery]) -> list[SumsQuery]:
 
 def _join_trees(trees: Sequence[SumsQuery]) -> SumsQuery:
     return SumsQuery(trees[0].digests, (*trees[0].children, *_group_trees(trees[1:])))
+
+
+def _select_model(tree: SumsQuery, model_id: int) -> SumsQuery:
+    return SumsQuery(tree.digests, tuple(_select_model(child, model_id) for child in tree.children), model_id)
 
 
 def _list_partitions(tree: SumsQuery) -> list[int]:

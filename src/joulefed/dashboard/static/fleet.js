@@ -13,11 +13,13 @@ const getPeakLoad = (farm) => Math.max(0, ...farm.gateways.map(getLoad));
 const isFarmRevoked = (farm) => farm.gateways.length > 0 && farm.gateways.every((gateway) => gateway.is_revoked);
 
 /** Return why an unrevoked gateway does not work, or null. */
-function findGatewayFault({ is_revoked, certificate_expiry_unix_s, last_contact_s, broker_fault }) {
+function findGatewayFault({ is_revoked, certificate_expiry_unix_s, last_contact_s, broker_fault, models }) {
   if (is_revoked) return null;
   if (1000 * (certificate_expiry_unix_s ?? Infinity) < Date.now()) return "its certificate has expired";
   if (last_contact_s > MAX_SILENCE_S) return `no contact for ${formatDuration(last_contact_s)}`;
-  return broker_fault ? `MQTT fault (${broker_fault.replaceAll("_", " ")})` : null;
+  if (broker_fault) return `MQTT fault (${broker_fault.replaceAll("_", " ")})`;
+  const model = models.find(({ fault }) => fault);
+  return model ? `cannot run ${model.name} (${model.fault.replaceAll("_", " ")})` : null;
 }
 
 function createGatewayLoad(gateway) {

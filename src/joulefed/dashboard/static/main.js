@@ -1,9 +1,10 @@
-// Navigation. The URL fragment holds the selected round, farm and sensor, so a view can be linked.
+// Navigation. The URL fragment holds the selected round, model, farm and sensor, so a view can be linked.
 
 import { renderBatteries } from "./batteries.js";
 import { PAGE_ROW_COUNT, getElement } from "./dom.js";
 import { fetchJson, startFeed } from "./feeds.js";
 import { renderEnergy, renderFarms } from "./fleet.js";
+import { renderModels } from "./models.js";
 import { describeOutlier, findNewestQuality, renderFleetLoss, renderHeldOutLoss, renderValidation } from "./quality.js";
 import { renderRoundDetails } from "./round_details.js";
 import { renderHistory, renderReplicas, renderStatus } from "./rounds.js";
@@ -11,12 +12,14 @@ import { clearSensors, renderExplanation, renderSensors } from "./sensors.js";
 
 const FAST_INTERVAL_MS = 1000;
 const SLOW_INTERVAL_MS = 3000;
-const BATTERY_INTERVAL_MS = 15000;
+const FLEET_SCAN_INTERVAL_MS = 15000;
 
 const offsets = { farms: 0, sensors: 0, "round-details": 0 }; // Of the page that each list shows.
 let farms = [];
 let quarantinedFarmIds = [];
 let outliers = [];
+let models = [];
+let comparisons = [];
 let roundDetails = { roundId: undefined, explanation: null };
 
 const getSelection = () => Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
@@ -36,7 +39,17 @@ function showFarms() {
 async function refreshStatus() {
   const status = await fetchJson("status");
   quarantinedFarmIds = status.quarantined_farm_ids;
+  const hadCandidate = hasCandidate();
+  models = status.models;
   renderStatus(status);
+  renderModels(models, comparisons);
+  if (hasCandidate() && !hadCandidate) refreshComparisonFeed();
+}
+
+const hasCandidate = () => models.some((model) => model.role === "candidate");
+
+async function refreshComparisons() {
+  comparisons = hasCandidate() ? await fetchJson("comparisons") : [];
 }
 
 async function refreshRounds() {
@@ -44,7 +57,7 @@ async function refreshRounds() {
   outliers = findNewestQuality(rounds)?.outliers ?? [];
   renderHistory(rounds);
   renderFleetLoss(rounds);
-  renderValidation(rounds);
+  renderValidation(rounds, getSelection().model);
 }
 
 async function refreshFleet() {
@@ -92,13 +105,14 @@ async function loadRoundDetails() {
   getElement("round-details-panel").scrollIntoView({ block: "nearest" });
 }
 
-startFeed(["cluster", "round-panel"], FAST_INTERVAL_MS, refreshStatus);
+startFeed(["cluster", "round-panel", "models"], FAST_INTERVAL_MS, refreshStatus);
+const refreshComparisonFeed = startFeed(["models"], FLEET_SCAN_INTERVAL_MS, refreshComparisons);
 const refreshRoundFeed = startFeed(["round-details-panel"], SLOW_INTERVAL_MS, refreshRoundDetails);
 startFeed(["replicas", "majority"], SLOW_INTERVAL_MS, async () => renderReplicas(await fetchJson("replicas")));
-startFeed(["history", "history-chart", "fleet-loss", "validation"], SLOW_INTERVAL_MS, refreshRounds);
+const refreshHistoryFeed = startFeed(["history", "history-chart", "fleet-loss", "validation"], SLOW_INTERVAL_MS, refreshRounds);
 startFeed(["loss"], SLOW_INTERVAL_MS, async () => renderHeldOutLoss(await fetchJson("losses")));
 startFeed(["farms", "farm-summary", "energy"], SLOW_INTERVAL_MS, refreshFleet);
-startFeed(["batteries"], BATTERY_INTERVAL_MS, async () => renderBatteries(await fetchJson("batteries")));
+startFeed(["batteries"], FLEET_SCAN_INTERVAL_MS, async () => renderBatteries(await fetchJson("batteries")));
 const refreshSensorFeed = startFeed(["sensors", "explanation"], SLOW_INTERVAL_MS, refreshSensors);
 
 async function showSelection() {
@@ -124,6 +138,11 @@ function selectRound(round) {
   loadRoundDetails();
 }
 
+function selectModel(model) {
+  changeSelection({ model });
+  refreshHistoryFeed();
+}
+
 async function turnPage(name, offset) {
   offsets[name] = offset;
   await { farms: showFarms, sensors: refreshSensorFeed, "round-details": showRoundDetails }[name]();
@@ -141,6 +160,7 @@ getElement("round-search").addEventListener("submit", (event) => {
 });
 document.addEventListener("click", ({ target }) => {
   if (target.dataset.round) selectRound(target.dataset.round);
+  if (target.dataset.model) selectModel(target.dataset.model);
   if (target.dataset.farm) selectView({ ...target.dataset });
   if (target.dataset.list) turnPage(target.dataset.list, Number(target.dataset.offset));
 });

@@ -42,9 +42,15 @@ function describeScore({ version, loss, loss_change, metrics }) {
   return `version ${version}: ${loss.toPrecision(4)}${change}${values.join("")}`;
 }
 
-export function renderValidation(rounds) {
-  const scores = rounds.map((round) => round.validation).filter(Boolean);
+/** Show the scores of the model `selectedName`, or else of the one that was scored last. */
+export function renderValidation(rounds, selectedName) {
+  const outcomes = rounds
+    .flatMap((round) => (round.models.length ? round.models : [{ ...round, name: "default" }]))
+    .filter((outcome) => outcome.validation);
+  const name = selectedName ?? outcomes[0]?.name;
+  const scores = outcomes.filter((outcome) => outcome.name === name).map((outcome) => outcome.validation);
   getElement("validation").parentElement.hidden = !scores.length;
+  setContent("validation-model", rounds[0]?.models.length ? `of ${name}, by version` : "by model version");
   if (!scores.length) return;
   const points = scores.map((score) => ({ label: score.version, value: score.loss, tooltip: describeScore(score) })).reverse();
   const source = `${formatNoun(scores[0].label_count, "held-out label")} of ${formatNoun(scores[0].farm_count, "farm")}`;

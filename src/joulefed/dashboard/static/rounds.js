@@ -3,6 +3,7 @@
 import { drawBarChart } from "./charts.js";
 import { createElement, createLabel, createMeter, createNote, createTable } from "./dom.js";
 import { formatCount, formatDuration, formatNoun, setContent } from "./dom.js";
+import { listActiveModels } from "./models.js";
 
 const ABANDON_CAUSES = {
   no_check_ins: "no sensor checked in",
@@ -26,14 +27,18 @@ export function renderStatus(status) {
   const isRunning = status.phase === "open" || status.phase === "closed";
   const isAnnounced = isRunning && status.elapsed_s < 0;
   const fleet = `${formatNoun(status.sensor_count, "sensor")} · ${formatNoun(status.gateway_count, "gateway")}`;
-  setContent("cluster", `model version ${status.model_version}${describeForecast(status)} · ${fleet} · leader ${status.leader ?? "none"}`);
+  const models = listActiveModels(status);
+  const hasSeveral = status.models.length > 1;
+  const isResting = hasSeveral ? models.every((model) => model.training.is_resting) : status.training.is_resting;
+  const subject = hasSeveral ? formatNoun(models.length, "model") : `model version ${status.model_version}${describeForecast(status)}`;
+  setContent("cluster", `${subject} · ${fleet} · leader ${status.leader ?? "none"}`);
   setContent(
     "round-title",
     `Round ${status.round_id}: `,
     createLabel(isAnnounced ? "announced" : status.phase, status.phase === "abandoned" || status.warning ? "bad" : "good"),
     status.warning ? createLabel(", likely to be abandoned", "bad") : "",
     status.is_paused ? createLabel(" · the cluster is paused", "bad") : "",
-    status.training.is_resting ? createLabel(" · the model rests until new labels arrive", "good") : "",
+    isResting ? createLabel(` · ${hasSeveral ? "every" : "the"} model rests until new labels arrive`, "good") : "",
   );
   const restoreWarning = "After the restore, the version is provisional and no gateway is served until the revocations have been resent.";
   setContent("round-warning", status.awaits_revocations ? restoreWarning : (status.warning ?? ""));
@@ -43,12 +48,13 @@ export function renderStatus(status) {
     createProgress("Jobs offloaded", status.offload_count, status.assigned_count, formatCount),
   ];
   // The initial version, a rollback and a restore take a round id, but collect no updates.
-  if (!status.quorum) indicators.splice(0, Infinity, createNote(`Version ${status.model_version} was published without training.`));
+  const version = hasSeveral ? "A version" : `Version ${status.model_version}`;
+  if (!status.quorum) indicators.splice(0, Infinity, createNote(`${version} was published without training.`));
   if (isAnnounced) {
     indicators.push(createProgress("Opens in", -status.elapsed_s, status.settings.period_s, formatDuration));
   } else if (isRunning) {
     indicators.push(createProgress("Time against the deadline", status.elapsed_s, status.deadline_s, formatDuration));
-  } else if (!status.is_paused && !status.training.is_resting) {
+  } else if (!status.is_paused && !isResting) {
     indicators.push(createProgress("Next round in", status.next_round_after_s, status.settings.period_s, formatDuration));
   }
   setContent("round", ...indicators);
@@ -65,6 +71,10 @@ export function renderReplicas(replicas) {
 }
 
 function describeOutcome(round) {
+  if (round.models.length) {
+    const describeModel = (outcome) => `${outcome.name}: ${describeOutcome({ ...round, ...outcome, models: [] })}`;
+    return round.models.filter((outcome) => outcome.phase).map(describeModel).join("; ");
+  }
   if (round.abandon_reason) return `abandoned: ${ABANDON_CAUSES[round.abandon_reason]}`;
   if (round.source_version !== null) return `version ${round.version}: ${round.kind} of version ${round.source_version}`;
   if (round.kind !== "training") return `version ${round.version}: ${round.kind}`;
@@ -72,7 +82,7 @@ function describeOutcome(round) {
 }
 
 export function renderHistory(rounds) {
-  const getStyle = (round) => (round.phase === "abandoned" ? "bad" : "");
+  const getStyle = (round) => ([round, ...round.models].some(({ phase }) => phase === "abandoned") ? "bad" : "");
   const getDelay = (round) => round.publish_delay_s ?? round.close_delay_s;
   const rows = rounds.map((round) => [
     createElement("button", { "data-round": round.round_id, title: "Explain this round" }, round.round_id),

@@ -1,6 +1,6 @@
 """Replies to gateways, encoded one chunk at a time."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -9,7 +9,7 @@ import msgspec
 from joulefed.learning.blocks import Blocks, Values
 from joulefed.learning.steps import StepParts
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.messages import ModelBlocks, Reply
+from joulefed.protocol.messages import ModelBlocks, ModelStep, Reply, Step
 from joulefed.runtime.frames import HEADER_BYTES
 from joulefed.runtime.http import split_chunks
 from joulefed.runtime.tls_server import RECORD_BYTES
@@ -72,6 +72,7 @@ class StepSelection:
     blocks: Blocks
     version_id: int
     reached_id: int = 0
+    other_models: tuple[ModelStep, ...] = ()
 
     @property
     def is_urgent(self) -> bool:
@@ -79,7 +80,8 @@ class StepSelection:
 
     @cached_property
     def estimated_bytes(self) -> float:
-        return sum(step.estimate_size(self.blocks) for step in self.steps)
+        own_bytes = sum(step.estimate_size(self.blocks) for step in self.steps)
+        return own_bytes + sum(measure_steps(item.steps) for item in self.other_models)
 
     @property
     def size_bytes(self) -> int:
@@ -92,10 +94,16 @@ class StepSelection:
     def _chunks(self) -> list[bytes]:
         """A transport keeps `bytes` without a copy, so thousands of connections can share these."""
         steps = tuple(step for parts in self.steps for step in parts.select_steps(self.blocks))
-        reply = ModelBlocks(self.version, b"", self.version_id, len(self.blocks), steps, self.reached_id)
+        reply = ModelBlocks(
+            self.version, b"", self.version_id, len(self.blocks), steps, self.reached_id, self.other_models
+        )
         message = encode_message(reply)
         remainder = memoryview(message)[FIRST_CHUNK_BYTES:]
         return [message[:FIRST_CHUNK_BYTES], *map(bytes, split_chunks(remainder, CHUNK_BYTES))]
+
+
+def measure_steps(steps: Iterable[Step]) -> int:
+    return sum(len(step.data) + len(step.buffers) for step in steps)
 
 
 ModelReply = ModelSelection | StepSelection

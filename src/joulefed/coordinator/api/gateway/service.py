@@ -19,6 +19,7 @@ from joulefed.coordinator.log.blob_cache import BlobCache
 from joulefed.coordinator.log.formats import BlobReader, Checkpoint, RoundReceipts
 from joulefed.coordinator.log.records import decode_stored
 from joulefed.coordinator.state.batches import find_member_indexes, refuse_batch
+from joulefed.coordinator.state.catalog import build_catalog
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import Registry, decode_registry
 from joulefed.coordinator.worker.owner import RELEASED_REPLY
@@ -33,11 +34,13 @@ from joulefed.protocol.codec import compute_partition, decode_request
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.messages import (
     Batch,
+    Catalog,
     CheckIns,
     Connect,
     Declare,
     Declared,
     Expired,
+    FetchCatalog,
     FetchModel,
     Receipt,
     Refused,
@@ -81,8 +84,8 @@ class GatewayService:
     @property
     def max_request_bytes(self) -> int:
         """The size of a dense batch, plus 8 MiB for its members or for the largest list of check-ins."""
-        layout = self._tracker.view.control.model.layout
-        return layout.block_count * (4 * layout.block_size + 12) + 8 * 2**20
+        layouts = (model.specification.layout for model in self._tracker.view.control.models.values())
+        return max(layout.block_count * (4 * layout.block_size + 12) for layout in layouts) + 8 * 2**20
 
     def submit_message(
         self,
@@ -176,6 +179,8 @@ class GatewayService:
             self._fetches.add_fetch(request, send_reply)
         elif isinstance(request, WatchRound):
             self._watches.add_watch(sender, request, send_reply)
+        elif isinstance(request, FetchCatalog):
+            self._start_read(self._read_catalog(sender, request), send_reply)
         elif index != self._worker.index:
             self._get_forwarder(index).forward_request(sender, request, send_reply)
         elif owner is None:
@@ -210,7 +215,9 @@ class GatewayService:
         else:
             if isinstance(request, Connect):
                 detector.record_first_time(sender, request.unix_time_s)
-            must_wait = not isinstance(request, WatchRound | FetchModel) and detector.is_unconfirmed()
+            must_wait = (
+                not isinstance(request, WatchRound | FetchModel | FetchCatalog) and detector.is_unconfirmed()
+            )
         if must_wait and sender.serial not in self._waiting_serials:
             self._waiting_serials.add(sender.serial)
             structlog.get_logger().warning(
@@ -239,6 +246,12 @@ class GatewayService:
                 send_reply(reply)
 
         self._tasks.start_task(run_operation())
+
+    async def _read_catalog(self, sender: Identity, request: FetchCatalog) -> Catalog | Retry:
+        control = (await self._tracker.read_view()).control
+        if control.catalog_revision < request.min_revision:
+            return UNAVAILABLE_REPLY
+        return build_catalog(control, sender.farm_id)
 
     async def _route_after_read(self, sender: Identity, request: CheckIns) -> ServiceReply:
         require_version(await self._tracker.read_view(), request.min_version)

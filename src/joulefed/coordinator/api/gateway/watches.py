@@ -11,13 +11,12 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 import msgspec
-from msgspec.structs import replace
 
-from joulefed.coordinator.api.gateway.fetches import get_version_id
 from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY
 from joulefed.coordinator.api.gateway.replies import PUSHES_PER_TURN, ReplyCallback
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY
-from joulefed.coordinator.state.rounds import build_model_terms, build_round_status
+from joulefed.coordinator.state.model_terms import build_model_terms
+from joulefed.coordinator.state.rounds import build_round_status
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import encode_message
@@ -113,11 +112,13 @@ class RoundWatches:
             is_available = False
         view, now_s = tracker.view, tracker.clock.get_time()
         status = build_round_status(view, now_s)
-        models = build_model_terms(view, get_version_id(view.round.model))
-        reply = RoundChanged(status, view.round.settings.precision_bits, models)
+        models = build_model_terms(view)
+        reply = RoundChanged(
+            status, view.round.settings.precision_bits, models, view.control.catalog_revision
+        )
         message = msgspec.Raw(encode_message(reply))
         # Release 0.4.0 would stop at a precision that it does not know. Every round accepts more bits.
-        previous_reply = replace(reply, precision_bits=max(reply.precision_bits, SLICED_BITS), models=())
+        previous_reply = RoundChanged(status, max(reply.precision_bits, SLICED_BITS))
         previous_message = msgspec.Raw(encode_message(previous_reply))
         # A watch that started during the read needs another.
         watches = [item for item in self._due if item.started_at_s < tracker.current_at_s or not is_available]

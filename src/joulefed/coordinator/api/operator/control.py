@@ -4,15 +4,12 @@ import asyncio
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 
-import msgspec
 from msgspec.structs import replace
 
 from joulefed.client.calls import OutdatedCommandError, RevocationsPendingError
 from joulefed.coordinator.api.access import AccessDeniedError, require_unrevoked
 from joulefed.coordinator.api.operator.queries import OWNER_TIMEOUT_S
 from joulefed.coordinator.api.renewals import RenewalPage
-from joulefed.coordinator.log.history import find_model, find_record
-from joulefed.coordinator.log.publishing import Publisher
 from joulefed.coordinator.log.records import (
     COMMANDS_KEY,
     CONTROL_KEY,
@@ -25,20 +22,15 @@ from joulefed.coordinator.log.records import (
     get_head_key,
 )
 from joulefed.coordinator.log.restoration import renumber_restored_round
-from joulefed.coordinator.log.versions import find_full_copy
 from joulefed.coordinator.state.exclusions import end_quarantine, start_exclusions
 from joulefed.coordinator.state.growth import build_grown_values, choose_grown_count
 from joulefed.coordinator.state.rounds import build_cluster_status, compute_wake_delay
-from joulefed.coordinator.state.validation import record_rollback
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.errors import InputError, UnavailableError, translate_errors
-from joulefed.isolation.loading import load_trainer
-from joulefed.learning.job_context import change_hyperparameters
 from joulefed.protocol import endpoints, operator
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.operator import ClusterStatus
-from joulefed.protocol.settings import RoundSettings, check_cluster_policy
 from joulefed.runtime.listeners import start_tcp_server
 from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.storage.refs import BlobKind
@@ -97,76 +89,6 @@ class Controls:
         return await self._update_values(
             lambda view: {CONTROL_KEY: replace(view.control, hold=(view.round.round_id, now_s))}
         )
-
-    async def update_settings(self, change: operator.SettingsChange) -> ClusterStatus:
-        """Change round settings, from the next announced round on."""
-        changes = dict(change.changes)
-        hyperparameters = changes.pop("hyperparameters", None)
-        trainer = None
-        if hyperparameters is not None:
-            trainer = await asyncio.to_thread(load_trainer, self._tracker.view.control.model)
-
-        def apply_change(control: Control) -> Control:
-            try:
-                fields = msgspec.to_builtins(control.settings) | changes
-                if trainer is not None:
-                    fields["hyperparameters"] = change_hyperparameters(
-                        trainer, control.settings.hyperparameters, hyperparameters
-                    )
-                settings = msgspec.convert(fields, RoundSettings, strict=False)
-                check_cluster_policy(settings)
-            except (msgspec.ValidationError, ValueError) as error:
-                raise InputError(str(error)) from error
-            return replace(control, settings=settings)
-
-        return await self._update_control(apply_change)
-
-    async def roll_back_model(self, choice: operator.Rollback) -> ClusterStatus:
-        """Republish the weights of `version` as the next version; 503 while a round is in progress."""
-        self._require_first_partition("a rollback")
-        view = self._get_authorized_view()
-        await find_model(self._worker.blobs.read_blob, view, choice.version)
-        publisher = Publisher(self._tracker, self._worker.blobs)
-        training = record_rollback(view.round.training, view.round.version + 1, choice.is_pinned)
-        if view.round.version != choice.newest_version:
-            await self._require_completed_rollback(view, choice)
-        elif not view.round.has_ended or not await publisher.republish_version(
-            view, choice.version, operator.RoundKind.ROLLBACK, training
-        ):
-            raise UnavailableError(f"round {self._tracker.view.round.round_id} is in progress")
-        status = build_cluster_status(self._tracker.view, self._tracker.clock.get_time())
-        return replace(status, rollback_version=choice.newest_version + 1)
-
-    async def unpin_model(self, _: operator.Parameters) -> ClusterStatus:
-        """Let forecasts follow the best or the newest version again."""
-
-        def build_values(view: View) -> Mapping[str, Stored]:
-            training = replace(view.round.training, pinned_version=None)
-            return (
-                {} if training == view.round.training else {ROUND_KEY: replace(view.round, training=training)}
-            )
-
-        return await self._update_values(build_values)
-
-    async def prune_models(self, choice: operator.VersionChoice) -> ClusterStatus:
-        """Delete the weights of every version before `version`. Round records are kept."""
-        ref = await find_model(self._worker.blobs.read_blob, self._tracker.view, choice.version)
-        full_copy = await find_full_copy(self._worker.blobs.read_blob, ref)
-
-        def build_values(view: View) -> Mapping[str, Stored]:
-            kept_version = min(view.round.training.kept_versions, default=choice.version)
-            if kept_version < choice.version:
-                raise InputError(
-                    f"version={choice.version} is after version {kept_version}, which forecasts use"
-                )
-            control = replace(
-                view.control,
-                pruned_round_id=max(view.control.pruned_round_id, full_copy.round_id),
-                oldest_version=max(view.control.oldest_version, choice.version),
-            )
-            return {CONTROL_KEY: control}
-
-        return await self._update_values(build_values)
 
     async def revoke_certificates(self, revocation: operator.Revocation) -> ClusterStatus:
         """Refuse the certificates with these hexadecimal serial numbers, and end their connections."""
@@ -282,17 +204,6 @@ class Controls:
             raise InputError(
                 f"no gateway with farm_id={farm_id!r} has connected since the cluster's creation or restore; "
                 "`farm quarantine --force` accepts such a farm"
-            )
-
-    async def _require_completed_rollback(self, view: View, choice: operator.Rollback) -> None:
-        version = choice.newest_version + 1
-        read_blob = self._worker.blobs.read_blob
-        round_id = (await find_model(read_blob, view, version)).round_id
-        record = await find_record(read_blob, view.round.record, lambda summary: summary.round_id > round_id)
-        if record is None or record.summary.source_version != choice.version:
-            raise InputError(
-                f"newest_version={choice.newest_version} is outdated: version {view.round.version} has been "
-                "published; repeat the rollback"
             )
 
     async def _update_control(self, change: Callable[[Control], Control]) -> ClusterStatus:

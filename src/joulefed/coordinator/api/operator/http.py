@@ -14,6 +14,7 @@ from joulefed.coordinator.api.access import is_signed_by_authority, require_unre
 from joulefed.coordinator.api.gateway.fetches import require_version
 from joulefed.coordinator.api.metrics import render_metadata_age
 from joulefed.coordinator.api.operator.control import Controls
+from joulefed.coordinator.api.operator.models import ModelControls
 from joulefed.coordinator.api.operator.queries import Queries
 from joulefed.coordinator.api.preconditions import check_generation, read_generation, require_connection
 from joulefed.coordinator.worker.partition_worker import Worker
@@ -23,17 +24,30 @@ from joulefed.protocol.endpoints import MIN_VERSION_HEADER, Endpoint
 from joulefed.protocol.fields import Counter
 from joulefed.protocol.identity import Identity, Role, build_restore_statement
 from joulefed.protocol.operator import Command, GatewayGenerations
+from joulefed.protocol.settings import MAX_PARAMETER_COUNT
 from joulefed.runtime.http import ChunkedBody
 from joulefed.storage.pilot_marker import record_confirmation
 
 Operation = Callable[[Any, Any], Awaitable[Any]]
 
+MODEL_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
+    endpoints.SETTINGS: ModelControls.update_settings,
+    endpoints.ADD_MODEL: ModelControls.add_model,
+    endpoints.TRIAL: ModelControls.set_trial,
+    endpoints.PROMOTE: ModelControls.promote_model,
+    endpoints.DEMOTE: ModelControls.demote_model,
+    endpoints.RETIRE: ModelControls.retire_model,
+    endpoints.ROLLBACK: ModelControls.roll_back_model,
+    endpoints.UNPIN: ModelControls.unpin_model,
+    endpoints.PRUNE: ModelControls.prune_models,
+}
 PUBLIC_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.HEALTH: Queries.get_health,
     endpoints.METRICS: Queries.get_metrics,
     endpoints.STATUS: Queries.get_status,
     endpoints.ROUNDS: Queries.list_rounds,
     endpoints.MODEL: Queries.get_model,
+    endpoints.MODEL_COMPARISONS: Queries.compare_models,
     endpoints.FLEET: Queries.get_fleet,
     endpoints.GATEWAY_GENERATIONS: Queries.get_gateway_generations,
     endpoints.SENSORS: Queries.explain_sensors,
@@ -45,10 +59,7 @@ PUBLIC_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.PAUSE: Controls.pause_rounds,
     endpoints.RESUME: Controls.resume_rounds,
     endpoints.HOLD: Controls.hold_round,
-    endpoints.SETTINGS: Controls.update_settings,
-    endpoints.ROLLBACK: Controls.roll_back_model,
-    endpoints.UNPIN: Controls.unpin_model,
-    endpoints.PRUNE: Controls.prune_models,
+    **MODEL_OPERATIONS,
     endpoints.REVOKE: Controls.revoke_certificates,
     endpoints.RENEW: Controls.add_renewals,
     endpoints.GROW: Controls.grow_partitions,
@@ -68,6 +79,7 @@ PEER_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
 }
 OPERATIONS = PUBLIC_OPERATIONS | PEER_OPERATIONS
 MONITORING_READ_TIMEOUT_S = 2.5
+MAX_NEW_MODEL_BYTES = 6 * MAX_PARAMETER_COUNT  # float32 in Base64, and the other fields.
 # What a restored cluster serves to a certificate that it cannot judge yet.
 _RESTORE_ENDPOINTS = {endpoints.HEALTH, endpoints.STATUS, *PEER_OPERATIONS}
 
@@ -97,6 +109,8 @@ class OperatorApi:
             if endpoint.method == "GET":
                 parameters = msgspec.convert(dict(request.query), endpoint.parameters_type, strict=False)
             else:
+                if endpoint is endpoints.ADD_MODEL:
+                    request = request.clone(client_max_size=MAX_NEW_MODEL_BYTES)
                 parameters = msgspec.json.decode(await request.read() or b"{}", type=endpoint.parameters_type)
         except (msgspec.DecodeError, ValueError, RecursionError) as error:
             raise InputError(str(error)[:300]) from error
@@ -125,10 +139,11 @@ class OperatorApi:
         if self._tracker.view.control.awaits_revocations and endpoint not in _RESTORE_ENDPOINTS:
             self._require_authority(request, sender)
         is_query = endpoint.method == "GET" or endpoint in PEER_OPERATIONS
+        controls_type = ModelControls if endpoint in MODEL_OPERATIONS else Controls
         service = (
             self._queries
             if is_query
-            else Controls(self._worker, sender, command, lambda: require_connection(request))
+            else controls_type(self._worker, sender, command, lambda: require_connection(request))
         )
         result = await OPERATIONS[endpoint](service, parameters)
         if endpoint is endpoints.METRICS:

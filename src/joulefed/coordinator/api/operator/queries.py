@@ -13,16 +13,18 @@ from joulefed.coordinator.log.formats import Checkpoint, RoundRecord
 from joulefed.coordinator.log.records import View, decode_stored, encode_stored
 from joulefed.coordinator.state import inspection
 from joulefed.coordinator.state.batteries import list_batteries
+from joulefed.coordinator.state.model_commands import get_model
+from joulefed.coordinator.state.outcomes import add_scores, list_scores
 from joulefed.coordinator.state.quality import collect_figures
 from joulefed.coordinator.state.retention import find_round_checkpoint, remove_scores
 from joulefed.coordinator.state.rounds import build_cluster_status
+from joulefed.coordinator.state.validation import compare_models
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol import endpoints, operator, sums
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.endpoints import Endpoint, ParametersT, ResultT
-from joulefed.protocol.outcomes import RoundPhase
-from joulefed.protocol.quality import Quality
+from joulefed.protocol.quality import GatewayFigures, Quality
 from joulefed.protocol.training import RECENT_VERSION_COUNT
 from joulefed.runtime.threads import run_computation
 from joulefed.storage.blobs import BlobNotFoundError
@@ -70,7 +72,11 @@ class Queries:
         if worker.index == 0:
             samples += metrics.sample_replica(await worker.is_replica_failing())
             record = await history.read_record(self._read_blob, view.round.record)
-            samples += metrics.sample_cluster(build_cluster_status(view, now_s), record.summary)
+            status = build_cluster_status(view, now_s)
+            samples += metrics.sample_cluster(status, record.summary)
+            samples += metrics.sample_models(
+                status.list_active_models(), record.summary.get_outcomes().values()
+            )
             if view.control.model.is_validated or view.round.training.kept_versions:
                 samples += metrics.sample_training(view.round.training)
             samples += metrics.sample_quality(
@@ -96,23 +102,26 @@ class Queries:
     async def list_rounds(self, query: operator.RoundsQuery) -> operator.RoundHistory:
         """List ended rounds, newest first."""
         before = query.before_round_id
-        entry = self._tracker.view.round
+        view = self._tracker.view
+        entry = view.round
         # A version's score is in the records of the next few rounds.
         newest = await history.find_record(
             self._read_blob,
             entry.record,
             lambda summary: before is not None and summary.round_id >= before + RECENT_VERSION_COUNT,
         )
-        scores = {score.version: score for score in entry.training.scores}
+        chosen_id = None if query.name is None else get_model(view.control, query.name).model_id
+        scores = list_scores(entry.models)
         summaries = []
         if newest is not None:
             async for record in history.iterate_records(self._read_blob, newest):
-                scores |= {score.version: score for score in record.scores}
-                summary = record.summary
-                if summary.phase is RoundPhase.PUBLISHED:
-                    summary = replace(summary, validation=scores.get(summary.version))
-                if before is None or summary.round_id < before:
-                    summaries.append(summary)
+                scores |= list_scores(record.models)
+                summary = add_scores(record.summary, scores)
+                if chosen_id is not None and chosen_id not in record.models:
+                    break
+                selected = summary if chosen_id is None else summary.select_model(chosen_id)
+                if selected is not None and (before is None or summary.round_id < before):
+                    summaries.append(selected)
                 if len(summaries) == query.limit:
                     break
         return operator.RoundHistory(summaries)
@@ -120,11 +129,25 @@ class Queries:
     async def get_model(self, query: operator.ModelQuery) -> bytes:
         """Return a version as a MessagePack map with `version`, `layout` and float32 `values`."""
         view = self._tracker.view
-        version = view.round.version if query.version is None else query.version
+        model_id = get_model(view.control, query.name).model_id
+        version = view.round.models[model_id].version if query.version is None else query.version
         model = await history.read_model(
-            self._read_blob, await history.find_model(self._read_blob, view, version)
+            self._read_blob, await history.find_model(self._read_blob, view, version, model_id)
         )
         return encode_stored(replace(model, step=None, step_count=0))
+
+    async def compare_models(self, parameters: operator.Parameters) -> operator.ModelComparisons:
+        """Compare each candidate with the serving model of its kind, on the same held-out labels."""
+        control = self._tracker.view.control
+        parts = await self._ask_owners(endpoints.PARTITION_FIGURES, parameters)
+        figures = [msgspec.msgpack.decode(part, type=GatewayFigures) for part in parts]
+        comparisons = []
+        for model_id, model in control.active_models.items():
+            serving = control.find_serving_model(model.label_kind)
+            farms = [farm for item in figures for farm in item.comparisons.get(model_id, ())]
+            if serving is not None and farms:
+                comparisons.append(compare_models(farms, model.name, serving.name))
+        return operator.ModelComparisons(comparisons)
 
     async def _ask_owners(
         self, endpoint: Endpoint[ParametersT, ResultT], parameters: ParametersT, farm_id: str | None = None

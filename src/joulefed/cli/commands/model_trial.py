@@ -1,0 +1,18 @@
+"""`joulefed model trial`."""
+
+from joulefed.cli.connection import call_cluster
+from joulefed.cli.model_options import FarmsOption, FractionOption, NameArgument, describe_role, parse_trial
+from joulefed.cli.output import ConfigOption, JsonOption, print_outcome
+
+
+def run_command(
+    name: NameArgument,
+    config: ConfigOption,
+    farm_ids: FarmsOption = None,
+    fraction: FractionOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Choose the farms that train a candidate, by default all. A retired model becomes a candidate again."""
+    trial = parse_trial(farm_ids, fraction)
+    status = call_cluster(config, lambda client: client.set_trial(name, trial))
+    print_outcome(status.get_model(name), as_json, describe_role(status, name))

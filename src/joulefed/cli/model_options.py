@@ -1,0 +1,115 @@
+"""Options and texts that the commands about models share."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from joulefed.config import convert_fields
+from joulefed.errors import InputError
+from joulefed.protocol.models import ModelRole, Trial
+from joulefed.protocol.operator import ClusterStatus, ModelStatus
+from joulefed.protocol.tensors import TensorKind
+
+NameArgument = Annotated[str, typer.Argument(help="The model's name.")]
+NameOption = Annotated[str, typer.Option("--name", metavar="MODEL", help="The model's name.")]
+FarmsOption = Annotated[
+    list[str] | None, typer.Option("--farm", metavar="ID", help="Train it only on this farm. Repeatable.")
+]
+FractionOption = Annotated[
+    float | None, typer.Option(min=0, max=1, help="Train it only on this fraction of the farms.")
+]
+ParameterCountOption = Annotated[
+    int | None, typer.Option(help="Default: 524288, or what named tensors need.")
+]
+BlockSizeOption = Annotated[int | None, typer.Option(help="Parameters per block. Default: 256.")]
+InitialWeightsOption = Annotated[Path | None, typer.Option(help="A .safetensors or .npz file.")]
+TensorKindsOption = Annotated[
+    list[str] | None,
+    typer.Option("--tensor-kind", help=f"NAME=KIND, one of {', '.join(TensorKind)}. Default: inferred."),
+]
+
+
+def build_model_fields(
+    trainer: str | None,
+    parameter_count: int | None,
+    block_size: int | None,
+    initial_weights: Path | None,
+    tensor_kinds: Sequence[str] | None,
+) -> dict[str, Any]:
+    """Return the fields of `ModelSettings` that the options give."""
+    if initial_weights is not None and parameter_count is None:
+        from joulefed.modelfile import count_named_parameters  # It imports NumPy.
+
+        parameter_count = count_named_parameters(initial_weights, block_size)
+    fields = {
+        "trainer": trainer,
+        "parameter_count": parameter_count,
+        "block_size": block_size,
+        "initial_weights": initial_weights,
+        "tensor_kinds": dict(map(_parse_tensor_kind, tensor_kinds)) if tensor_kinds else None,
+    }
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def parse_trial(farm_ids: Sequence[str] | None, fraction: float | None) -> Trial | None:
+    if not farm_ids and fraction is None:
+        return None
+    return convert_fields({"farm_ids": farm_ids or [], "fraction": fraction or 0.0}, Trial)
+
+
+def parse_assignments(assignments: Sequence[str] | None) -> dict[str, Any]:
+    """Return the changes of round settings that KEY=VALUE texts state."""
+    changes: dict[str, Any] = {}
+    for assignment in assignments or ():
+        key, separator, value = assignment.partition("=")
+        if not separator:
+            raise InputError(f"{assignment!r} is not of the form KEY=VALUE")
+        table_name, _, name = key.removeprefix("round.").partition(".")
+        if table_name != "hyperparameters":
+            changes[key.removeprefix("round.")] = value
+        elif name:
+            changes.setdefault(table_name, {})[name] = value or None
+        else:
+            raise InputError(f"{assignment!r} is not of the form hyperparameters.NAME=VALUE")
+    return changes
+
+
+def describe_farms(model: ModelStatus) -> str | None:
+    if model.role is ModelRole.RETIRED:
+        return None
+    if model.trial is None:
+        return "all"
+    parts = sorted(map(repr, model.trial.farm_ids))
+    if model.trial.fraction:
+        parts.append(f"{100 * model.trial.fraction:g}%")
+    return ", ".join(parts)
+
+
+def describe_role(status: ClusterStatus, name: str) -> str:
+    """Return sentences on what the model does now, and on the forecast of its kind of label."""
+    model = status.get_model(name)
+    forecast = f"the forecast of the label kind {model.label_kind!r}"
+    if model.role is ModelRole.SERVING:
+        return (
+            f"Model {name!r} serves {forecast}, and trains on all farms with quorum={model.settings.quorum}."
+        )
+    serving_names = (
+        f"Model {item.name!r}"
+        for item in status.models
+        if item.role is ModelRole.SERVING and item.label_kind == model.label_kind
+    )
+    role = (
+        "is retired"
+        if model.role is ModelRole.RETIRED
+        else f"is a candidate on farms: {describe_farms(model)}"
+    )
+    return f"Model {name!r} {role}. {next(serving_names, 'No model')} serves {forecast}."
+
+
+def _parse_tensor_kind(text: str) -> tuple[str, TensorKind]:
+    name, _, kind = text.rpartition("=")
+    if not name or kind not in tuple(TensorKind):
+        raise InputError(f"--tensor-kind {text!r} is not NAME=KIND with one of {', '.join(TensorKind)}")
+    return name, TensorKind(kind)
