@@ -179,6 +179,7 @@ class RoundSpec(msgspec.Struct, frozen=True):
     settings: RoundSettings
     cohort: Cohort | None = None
     models: tuple[ModelQuota, ...] = ()  # Empty if the round trains only model 0.
+    link_count: float = 1.5  # Of the whole cluster, as `compute_link_count` returns it.
 
     def list_models(self) -> tuple[ModelQuota, ...]:
         return self.models or (ModelQuota(DEFAULT_MODEL_ID, self.quorum),)

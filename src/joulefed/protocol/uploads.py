@@ -6,6 +6,12 @@ from joulefed.protocol.codec import compute_batch_digest
 from joulefed.protocol.messages import Batch, RequestUpload
 
 MIN_ADMITTED_BYTES = 2**15  # A smaller batch is sent at once: asking would cost as long as sending it.
+LINK_FRACTION = 0.85  # Of `round.link_bps`. The rest is for packet headers, reports and etcd.
+
+
+def compute_link_count(replica_count: int) -> float:
+    """Return the links that `replica_count` replicas have for batches, each of which goes to a majority."""
+    return replica_count / (replica_count // 2 + 1)
 
 
 def measure_content_size(batch: Batch) -> int:

@@ -26,7 +26,8 @@ from joulefed.storage.refs import BlobRef
 LIVE_ROUND_COUNT = 2
 FETCH_CONCURRENCY = 3
 REPAIR_INTERVAL_S = 5.0
-MAX_REPAIR_INTERVAL_S = 120.0  # During a round, and while the listings are equal.
+MAX_REPAIR_INTERVAL_S = 120.0  # While the listings are equal.
+MAX_ROUND_DELAY_S = 240.0  # A round and its fetches postpone a comparison for so long.
 THROTTLED_BYTES_PER_S = 20e6  # Of a replica's copies: a sixth of a 1 Gbit/s link.
 THROTTLING_PERIOD_S = 60.0  # After a peer has reported a round in progress.
 FULL_COMPARISON_INTERVAL_S = 3600.0
@@ -99,10 +100,13 @@ class Repairer:
 
     async def _wait_for_comparison(self) -> None:
         deadline_s = time.monotonic() + MAX_REPAIR_INTERVAL_S
+        is_postponed = False
         while time.monotonic() < deadline_s:
             await asyncio.sleep(REPAIR_INTERVAL_S)
             if self._local.is_round_active():
-                self._has_differences = True
+                if not is_postponed:
+                    deadline_s = time.monotonic() + MAX_ROUND_DELAY_S
+                self._has_differences = is_postponed = True
             elif self._has_differences:
                 return
 

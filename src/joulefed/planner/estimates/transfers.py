@@ -11,9 +11,9 @@ import numpy as np
 from joulefed.planner.arrays import hash_to_unit_interval
 from joulefed.planner.estimates.round_state import RoundState
 from joulefed.planner.types import Floats, Mask
+from joulefed.protocol.uploads import LINK_FRACTION
 
 MIN_LARGE_PARAMETER_COUNT = 2**15
-LINK_UTILIZATION = 0.7  # The rest is for reports, decisions and the copies of segments.
 DEFAULT_BACKHAUL_BPS = 2e6
 SATURATING_SIZE_FACTOR = 3  # Times the capacity. More sensors keep a gateway no busier.
 SIZE_JITTER = 0.6  # So that the same farms do not always stop first.
@@ -33,9 +33,8 @@ class Transfers:
         self.is_large = state.batch_parameter_counts >= MIN_LARGE_PARAMETER_COUNT
         batch_bits = self.is_large * state.batch_parameter_counts * settings.dense_batch_bits
         max_lead_s = MAX_LEAD_FRACTION * settings.close_after_s
-        # Every replica receives every batch.
         total_bits = partition_count * batch_bits[state.contacts.table.is_active].sum()
-        drain_s = min(total_bits / (LINK_UTILIZATION * settings.link_bps), max_lead_s)
+        drain_s = min(total_bits / (LINK_FRACTION * state.spec.link_count * settings.link_bps), max_lead_s)
         shares = _rank_gateways(state, self.is_large & state.contacts.table.is_active)
         self.lead_s = self.is_large * drain_s * shares
         backhaul_bps = np.where(table.backhaul_bps > 0, table.backhaul_bps, DEFAULT_BACKHAUL_BPS)

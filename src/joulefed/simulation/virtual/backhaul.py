@@ -9,6 +9,7 @@ from joulefed.learning.dithering import MIN_DENSE_VALUE_COUNT
 from joulefed.planner.types import Floats, Indexes
 from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S
 from joulefed.protocol.settings import DITHERED_BITS, ModelSettings
+from joulefed.protocol.uploads import LINK_FRACTION, compute_link_count
 from joulefed.simulation.world.model import World
 from joulefed.simulation.world.scenario import Scenario
 
@@ -72,7 +73,9 @@ class VirtualBackhaul:
         self.batch_bytes += float(byte_counts.sum())
         self.request_count += int(batch_counts.sum()) - len(gateways)
         self._large_batch_counts[gateways] += byte_counts >= LARGE_BATCH_BYTES
-        durations_s = byte_counts * (8 / self._world.scenario.coordinator.link_bps)
+        coordinator = self._world.scenario.coordinator
+        link_bps = LINK_FRACTION * compute_link_count(coordinator.replica_count) * coordinator.link_bps
+        durations_s = byte_counts * (8 / link_bps)
         received_s = max(self._replica_free_s, now_s) + durations_s.cumsum()
         self._replica_free_s = float(received_s.max(initial=self._replica_free_s))
         arrival_s = self.send_requests(gateways, byte_counts, now_s)

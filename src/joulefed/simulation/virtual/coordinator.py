@@ -12,6 +12,7 @@ from joulefed.planner.models import is_round_complete
 from joulefed.planner.types import Floats, Indexes, Records
 from joulefed.protocol.models import MAX_MODEL_COUNT
 from joulefed.protocol.outcomes import PolicyName
+from joulefed.protocol.uploads import compute_link_count
 from joulefed.simulation.virtual.check_ins import Repair
 from joulefed.simulation.virtual.hand_overs import Offers
 from joulefed.simulation.virtual.partition import VirtualPartition
@@ -104,7 +105,9 @@ class VirtualRound:
         heads = [Head(forecast=planner.get_partition_forecast(self.opened_s))]
         view = View(revisions={}, round=ended, control=control, heads=heads)
         self.entry: RoundEntry = rounds.open_round(view, self.opened_s, 0.0)
-        self.spec = self.entry.build_spec()
+        self.spec = replace(
+            self.entry.build_spec(), link_count=compute_link_count(self._latencies.replica_count)
+        )
         self._models = self.spec.list_models()
         self._close_by_s = self.entry.close_by_s
         self.closed_s: float = math.inf

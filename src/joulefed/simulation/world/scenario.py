@@ -157,7 +157,7 @@ class CoordinatorTable(Settings, frozen=True):
 
     commit_s: NonNegative = 0.1  # From a request's arrival to its reply: the wait for a group commit.
     publish_s: NonNegative = 0.2  # From the quorum's last commit to the commit of the version.
-    replica_count: PositiveCount = 3  # Each receives every batch, and sends an equal part of the versions.
+    replica_count: PositiveCount = 3  # A majority receives each batch. Each sends a part of the versions.
     link_bps: Positive = RoundSettings(quorum=1).link_bps  # Of each replica, in each direction.
 
 

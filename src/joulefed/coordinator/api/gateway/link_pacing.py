@@ -81,6 +81,10 @@ class LinkPacer:
         self._backlog_bytes = 0.0
         self._peak_backlog_bytes = 0.0
 
+    @property
+    def has_backlog(self) -> bool:
+        return self._is_busy.is_set()
+
     def add_transfer(self, gateway_serial: str, transfer: ModelTransfer) -> None:
         self._waiting[transfer.is_urgent].setdefault(gateway_serial, deque()).append(transfer)
         self._backlog_bytes += transfer.size_bytes

@@ -13,12 +13,11 @@ from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Admission, Batch, Reply, RequestUpload
 from joulefed.protocol.outcomes import RoundPhase, UploadAction
-from joulefed.protocol.uploads import measure_content_size, needs_admission
+from joulefed.protocol.uploads import LINK_FRACTION, measure_content_size, needs_admission
 from joulefed.runtime.tasks import gather_or_cancel
 from joulefed.runtime.timeouts import wait_for_event
 
 MAX_HOLD_S = 8.0  # Below the time for which a standby waits for the owner's reply.
-LINK_FRACTION = 0.85  # Of `round.link_bps`. The rest is for packet headers, reports and etcd.
 # The link is congested if each of this many probes in a row waits in its queue for longer than this.
 PROBE_COUNT = 5
 PROBE_INTERVAL_S = 0.1
