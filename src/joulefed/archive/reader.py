@@ -1,8 +1,7 @@
 """Reads an ended round from a cluster.
 
-Each partition writes a checkpoint when a round ends, with every sensor's report, decision and job. One blob
-per partition therefore describes the round, without a replay. The replicas only send those blobs: decoding
-them here keeps the work away from an open round.
+A partition's state after a round has every sensor's report, decision and job. The replicas only send a
+checkpoint and any later segments: replaying them here keeps the work away from an open round.
 """
 
 import asyncio
@@ -14,7 +13,7 @@ from msgspec.structs import replace
 
 from joulefed.archive.rounds import RoundFacts, collect_facts, explain_facts
 from joulefed.client.operator import OperatorClient, select_sensor
-from joulefed.coordinator.log.formats import Checkpoint
+from joulefed.coordinator.log.formats import Checkpoint, RoundSegments, StoredSegment
 from joulefed.coordinator.log.records import decode_stored
 from joulefed.coordinator.state.inspection import explain_sensors
 from joulefed.coordinator.state.partition import Partition
@@ -53,23 +52,10 @@ async def load_round(client: OperatorClient, round_id: int | None = None) -> Loa
 
     summary = archived.summary
 
-    async def load_partition(index: int) -> tuple[Partition, bool] | None:
-        if not (
-            data := await client.call_endpoint(endpoints.ROUND_LEDGER, LedgerQuery(summary.round_id, index))
-        ):
-            return None
-        checkpoint = decode_stored(data, Checkpoint)
-        if checkpoint.ledger is None and checkpoint.round_id == summary.round_id:
-            raise InputError(
-                f"round {summary.round_id} precedes the upgrade, and its release did not record its jobs"
-            )
-        ref = BlobRef(index, BlobKind.CHECKPOINT, summary.round_id, "")
-        is_logged = checkpoint.previous is not None
-        return Partition.load_checkpoint(checkpoint, ref, archived.model.layout), is_logged
-
     if summary.kind is not RoundKind.TRAINING:
         return LoadedRound(archived, [], 0.0)
-    parts = list(filter(None, await asyncio.gather(*map(load_partition, range(archived.partition_count)))))
+    loads = (_load_partition(client, archived, index) for index in range(archived.partition_count))
+    parts = list(filter(None, await asyncio.gather(*loads)))
     partitions, is_final = [partition for partition, _ in parts], all(is_logged for _, is_logged in parts)
     for partition in partitions:
         if retained := partition.retained_rounds.get(summary.round_id):
@@ -80,6 +66,47 @@ async def load_round(client: OperatorClient, round_id: int | None = None) -> Loa
         ]
         return LoadedRound(archived, partitions, max(times_s, default=0.0), is_final)
     raise InputError(f"no partition has a log of round {summary.round_id}, as after a restore or an upgrade")
+
+
+async def _load_partition(
+    client: OperatorClient, archived: ArchivedRound, index: int
+) -> tuple[Partition, bool] | None:
+    """Return the partition at the end of the round, and whether that state is in its log."""
+    round_id = archived.summary.round_id
+    data = await client.call_endpoint(endpoints.ROUND_LEDGER, LedgerQuery(round_id, index))
+    if not data:
+        return None
+    segments: tuple[StoredSegment, ...] = ()
+    while data and (earlier := decode_stored(data, RoundSegments)).segments:
+        segments = earlier.segments + segments
+        data = await _fetch_predecessor(client, earlier.previous, index)
+    partition = Partition(index, archived.model.layout)
+    is_logged = bool(segments)
+    if data:
+        checkpoint = decode_stored(data, Checkpoint)
+        if checkpoint.ledger is None and checkpoint.round_id == round_id and not segments:
+            raise InputError(
+                f"round {round_id} precedes the upgrade, and its release did not record its jobs"
+            )
+        partition = Partition.load_checkpoint(
+            checkpoint, BlobRef(index, BlobKind.CHECKPOINT, round_id, ""), partition.layout
+        )
+        is_logged |= checkpoint.previous is not None
+    for segment in segments:
+        partition.apply_segment(segment, BlobRef(index, BlobKind.SEGMENT, segment.round_id, ""))
+        await asyncio.sleep(0)  # The other partitions' requests have timeouts.
+    return partition, is_logged
+
+
+async def _fetch_predecessor(client: OperatorClient, previous: BlobRef | None, index: int) -> bytes:
+    """Return the reply that ends with the entry `previous`; empty at the start of the log."""
+    if previous is None:
+        return b""
+    digest = previous.digest if previous.kind is BlobKind.CHECKPOINT else ""
+    data = await client.call_endpoint(endpoints.ROUND_LEDGER, LedgerQuery(previous.round_id, index, digest))
+    if not data:
+        raise InputError(f"partition {index} has no log of round {previous.round_id}")
+    return data
 
 
 async def explain_round(client: OperatorClient, round_id: int) -> RoundExplanation:

@@ -92,10 +92,17 @@ class LogChecker:
                 ended = checkpoint.retained_rounds.get(ref.round_id) if ref.round_id in round_ids else None
                 if ended and ended.receipts and ended.receipts.partition == index:
                     await read_blob(ended.receipts)  # Without it, a retry of a saved batch gets no answer.
-            elif partition is not None:
+            elif partition is None:
+                if not has_parent:  # The checkpoint that this segment needs has expired.
+                    first_round_id = max(first_round_id, ref.round_id + 1)
+            elif ref.round_id < round_ids.start - 1:  # Another task checks it.
+                partition.apply_segment(decode_stored(await read_blob(ref), StoredSegment), ref)
+            else:
                 segment = decode_stored(await read_blob(ref), StoredSegment)
                 causes = self._check_segment(partition, segment)
-                if segment.batches:
+                if segment.archive and segment.archive.receipts:
+                    await read_blob(segment.archive.receipts)
+                if segment.batches and ref.round_id in round_ids:
                     causes += await self._add_updates(segment, ref)
                 location = (
                     f"round {ref.round_id}, partition {index}, segment {partition.position.sequence + 1}"

@@ -57,6 +57,8 @@ class RoundQuery(Parameters, frozen=True):
 class LedgerQuery(Parameters, frozen=True):
     round_id: Counter
     partition: Count
+    # Selects that checkpoint of the round: the predecessor of the segments in an earlier reply.
+    checkpoint_digest: Annotated[str, Meta(pattern="^([0-9a-f]{64})?$", max_length=64)] = ""
 
 
 class ModelChoice(Parameters, frozen=True, kw_only=True):

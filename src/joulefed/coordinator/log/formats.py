@@ -145,6 +145,23 @@ class RoundEnd(Row, frozen=True):
     closed_at_s: float
 
 
+class RoundArchive(Row, frozen=True):
+    """What a replay cannot derive after a round. A large partition commits it instead of a checkpoint."""
+
+    receipts: BlobRef | None
+    retained_round_id: int
+    estimates: bytes  # A Zstandard frame, as in `Checkpoint`.
+
+    @classmethod
+    def compress_estimates(
+        cls, receipts: BlobRef | None, retained_round_id: int, estimates: bytes
+    ) -> "RoundArchive":
+        return cls(receipts, retained_round_id, _COMPRESSOR.compress(estimates))
+
+    def decompress_estimates(self) -> bytes:
+        return _DECOMPRESSOR.decompress(self.estimates)
+
+
 class PlanEntry(Row, frozen=True):
     """The bytes of one commit's reports and of their plan. `planner.types` defines the dtypes."""
 
@@ -232,6 +249,7 @@ class StoredSegment(LogEntry, frozen=True, kw_only=True):
     sensors: tuple[SensorEntry, ...] = ()
     disputed_sensors: tuple[int, ...] = ()  # They must send their profile again.
     ended: RoundEnd | None = None
+    archive: RoundArchive | None = None
     planner_error: str | None = None  # A defect that made `plan` a fallback.
     added_counts: dict[int, Counts] | None = None  # With `counts`: the part of each model besides model 0.
 
@@ -256,6 +274,12 @@ class RetainedRound(Row, frozen=True):
     receipts: BlobRef | None
     checkpoint: BlobRef | None = None  # The first after the round's end. Release 0.2.0 recorded none.
     registry: BlobRef | None = None  # After a split: a `Checkpoint` with the sensor indexes of `receipts`.
+    archive: BlobRef | None = None  # The segment with its `RoundArchive`, which precedes any checkpoint.
+
+    @property
+    def needs_replay(self) -> bool:
+        """Whether its state follows only from an earlier round's checkpoint, and the segments since."""
+        return self.archive is not None and self.checkpoint is None
 
 
 class Checkpoint(LogEntry, frozen=True, kw_only=True):
@@ -285,6 +309,12 @@ class Checkpoint(LogEntry, frozen=True, kw_only=True):
             if (data := getattr(self, name))
         }
         return msgspec.structs.replace(self, **state, is_compressed=not self.is_compressed)
+
+
+class RoundSegments(LogEntry, frozen=True, kw_only=True):
+    """The reply to a `LedgerQuery` for an archived round: its segments since an archive or a checkpoint."""
+
+    segments: tuple[StoredSegment, ...] = ()  # Oldest first. Empty if the reply is a `Checkpoint`.
 
 
 class RoundReceipts(Stored, frozen=True, kw_only=True):

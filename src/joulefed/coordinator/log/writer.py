@@ -8,7 +8,7 @@ from collections.abc import Callable, Coroutine
 from msgspec.structs import replace
 
 from joulefed.config import ReplicaConfig
-from joulefed.coordinator.log.formats import Checkpoint, Segment, StoredSegment
+from joulefed.coordinator.log.formats import RoundArchive, Segment, StoredSegment
 from joulefed.coordinator.log.payloads import choose_hedge_delay, separate_payload
 from joulefed.coordinator.log.records import (
     Floors,
@@ -78,6 +78,7 @@ class LogWriter:
         self._quota_check_due_s = -math.inf
         self._log_size_bytes = tracker.view.heads[partition.index].log_size_bytes
         self.partition = partition
+        self.exceeds_quota = False  # Even after the last expiry of all tiers.
         self.stager = BatchStager(partition, blobs)
         self.swapped_at_s = time.monotonic()
         # Returns the monotonic time at which the oldest unanswered request was due.
@@ -117,7 +118,8 @@ class LogWriter:
             registry_ref = await self._write_blob(BlobKind.RECEIPTS, registry.round_id, registry)
             checkpoint = build_split(partition, view, registry_ref)
         else:
-            checkpoint = await self._build_checkpoint(view)
+            retained_round_id = await self._expire_rounds(view, expires_all_tiers=True)
+            checkpoint = partition.build_checkpoint(await self._store_receipts(), retained_round_id)
         ref = await self._write_blob(BlobKind.CHECKPOINT, checkpoint.round_id, checkpoint)
         # The leader sums the heads once all have split, so this one must not count the farms that it drops.
         split = Partition.load_checkpoint(checkpoint, ref, partition.layout) if is_split else None
@@ -125,14 +127,19 @@ class LogWriter:
         partition.apply_checkpoint(checkpoint, ref)
         self._is_head_outdated = True
 
-    async def _build_checkpoint(self, view: View) -> Checkpoint:
-        partition = self.partition
+    async def build_archive(self, view: View) -> RoundArchive:
+        """Store the ended round's receipts, and return the content of the segment that archives it."""
+        trim_heap()
         retained_round_id = await self._expire_rounds(view, expires_all_tiers=True)
-        receipts = None
-        if partition.receipts:
-            round_id = partition.position.round_id
-            receipts = await self._write_blob(BlobKind.RECEIPTS, round_id, partition.build_receipts())
-        return partition.build_checkpoint(receipts, retained_round_id)
+        return self.partition.build_archive(await self._store_receipts(), retained_round_id)
+
+    async def _store_receipts(self) -> BlobRef | None:
+        partition = self.partition
+        if not partition.receipts:
+            return None
+        return await self._write_blob(
+            BlobKind.RECEIPTS, partition.position.round_id, partition.build_receipts()
+        )
 
     async def _expire_rounds(self, view: View, expires_all_tiers: bool) -> int:
         """Commit the floors of the payloads and decisions, and return that of the receipts for a checkpoint.
@@ -157,6 +164,8 @@ class LogWriter:
             else:
                 quotas = Quotas(quotas.payloads)
             floors = choose_floors(partition, floors, sizes, quotas)
+            if expires_all_tiers:
+                self.exceeds_quota = measure_retained_bytes(floors, sizes) > quotas.decisions
         self._log_size_bytes = measure_retained_bytes(floors, sizes)
         if (floors.payloads, floors.decisions) != (committed.payloads, committed.decisions):
             await self._advance_head(partition.position, view, floors=floors)

@@ -114,7 +114,10 @@ def build_split(partition: Partition, view: View, registry_copy: BlobRef) -> Che
     is_new = partition.index >= former_counts[position.split_count]
     rounds = {
         round_id: replace(
-            item, checkpoint=None if is_new else item.checkpoint, registry=item.registry or registry_copy
+            item,
+            checkpoint=None if is_new else item.checkpoint,
+            archive=None if is_new else item.archive,
+            registry=item.registry or registry_copy,
         )
         for round_id, item in partition.retained_rounds.items()
     }

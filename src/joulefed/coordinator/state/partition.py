@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from joulefed.coordinator.log.formats import (
     Checkpoint,
     RetainedRound,
+    RoundArchive,
     RoundReceipts,
     StoredBatch,
     StoredSegment,
@@ -35,6 +36,8 @@ def advance_position(position: LogPosition, segment: StoredSegment, ref: BlobRef
         position = replace(
             position, round_id=segment.round_id, counts=Counts(), added_counts=None, update_segment=None
         )
+    if segment.archive is not None:
+        position = replace(position, retained_round_id=segment.archive.retained_round_id)
     return replace(
         position,
         sequence=position.sequence + 1,
@@ -82,12 +85,14 @@ class Partition:
         self.planner = GuardedPlanner(self.ledger, seed=index)
         self.retained_rounds: dict[int, RetainedRound] = {}
         self.update_sizes = UpdateSizes(layout)
-        self.segment_count = 0  # Since the last checkpoint.
+        # Since the last checkpoint.
+        self.segment_count = 0
+        self.archive_count = 0
         # When this process last refused each outdated gateway. The log holds no refused request.
         self.refused_at_s: dict[Identity, float] = {}
         # While the owner commits a plan: its segment, whose inputs the ledger's trial holds, and its arrays.
         self.proposal: tuple[StoredSegment, tuple[Reports, Plan]] | None = None
-        # The state of one round, from its opening until the checkpoint that follows its end.
+        # The state of one round, from its opening until the archive or checkpoint that follows its end.
         self.spec: RoundSpec | None = None
         self.receipts: dict[int, Receipt] = {}
         self.update_segments: list[BlobRef] = []  # Those with batches, until the round's end.
@@ -154,6 +159,15 @@ class Partition:
         if segment.ended is not None:
             self.update_segments = []
             ledger.end_round(segment.ended.is_published)
+        if segment.archive is not None:
+            self._apply_archive(segment.archive, ref)
+
+    def _apply_archive(self, archive: RoundArchive, ref: BlobRef) -> None:
+        self.retained_rounds = self._list_retained_rounds(archive.receipts, archive.retained_round_id, ref)
+        self.archive_count += 1
+        self.spec = None
+        self.receipts = {}
+        self.planner.adopt_estimates(archive.decompress_estimates())
 
     def _keep_proposal(self, segment: StoredSegment) -> tuple[Reports, Plan] | None:
         if self.proposal is None:
@@ -179,16 +193,24 @@ class Partition:
         batches = [(receipt, list(sensors)) for receipt, sensors in groups]
         return RoundReceipts(round_id=self.position.round_id, batches=batches)
 
-    def build_checkpoint(self, receipts: BlobRef | None, retained_round_id: int) -> Checkpoint:
-        """Return the state between two rounds. `receipts` is the stored result of `build_receipts`."""
+    def _list_retained_rounds(
+        self, receipts: BlobRef | None, retained_round_id: int, archive: BlobRef | None = None
+    ) -> dict[int, RetainedRound]:
         rounds = {key: value for key, value in self.retained_rounds.items() if key >= retained_round_id}
         if self.spec is not None:
-            rounds[self.spec.round_id] = RetainedRound(self.spec.opened_at_s, receipts)
+            rounds[self.spec.round_id] = RetainedRound(self.spec.opened_at_s, receipts, archive=archive)
+        return rounds
+
+    def build_archive(self, receipts: BlobRef | None, retained_round_id: int) -> RoundArchive:
+        return RoundArchive.compress_estimates(receipts, retained_round_id, self.planner.export_estimates())
+
+    def build_checkpoint(self, receipts: BlobRef | None, retained_round_id: int) -> Checkpoint:
+        """Return the state between two rounds. `receipts` is the stored result of `build_receipts`."""
         return Checkpoint(
             round_id=self.position.round_id,
             previous=self.position.newest,
             position=replace(self.position, retained_round_id=retained_round_id),
-            retained_rounds=rounds,
+            retained_rounds=self._list_retained_rounds(receipts, retained_round_id),
             registry=msgspec.msgpack.encode(self.registry),
             ledger=memoryview(encode_ledger(self.ledger)),
             estimates=self.planner.export_estimates(),
@@ -205,6 +227,7 @@ class Partition:
         ):
             self.retained_rounds[checkpoint.round_id] = replace(ended, checkpoint=ref)
         self.segment_count = 0
+        self.archive_count = 0
         self.spec, self.receipts = None, {}
         self.planner.adopt_estimates(checkpoint.decompress_estimates())
 

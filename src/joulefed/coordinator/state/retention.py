@@ -8,16 +8,9 @@ import math
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-import msgspec
-from msgspec.structs import replace
-
-from joulefed.coordinator.log.formats import Checkpoint
 from joulefed.coordinator.log.records import Floors, Head, View
 from joulefed.coordinator.state.partition import Partition
-from joulefed.coordinator.state.registry import Registry
-from joulefed.errors import InputError
 from joulefed.storage.disk_space import DiskSpace
-from joulefed.storage.refs import BlobRef
 
 # Up to this share of the quota, the newest ended round keeps its payloads at the cost of old decisions.
 # Otherwise a fleet whose decisions fill the quota could never recompute any version.
@@ -100,7 +93,16 @@ def choose_age_floor(partition: Partition, retention_s: float) -> int:
             if age_s <= retention_s:
                 break
             floor = round_id + 1
-    return floor
+    return find_replay_start(partition, floor)
+
+
+def find_replay_start(partition: Partition, round_id: int) -> int:
+    """Return the highest floor with which the state after round `round_id` can still be computed."""
+    rounds = partition.retained_rounds
+    first_id = min((key for key in rounds if key >= round_id), default=None)
+    if first_id is None or not rounds[first_id].needs_replay:
+        return round_id
+    return max((key for key, item in rounds.items() if key < first_id and not item.needs_replay), default=0)
 
 
 def choose_floors(partition: Partition, floors: Floors, sizes: TierSizes, quotas: Quotas) -> Floors:
@@ -108,7 +110,7 @@ def choose_floors(partition: Partition, floors: Floors, sizes: TierSizes, quotas
 
     The decisions and receipts of the last checkpoint's round stay, because a replay starts there.
     """
-    checkpoint_round_id = max(partition.retained_rounds, default=0)
+    checkpoint_round_id = find_replay_start(partition, max(partition.retained_rounds, default=0))
     ended_round_id = partition.position.round_id - partition.is_round_active
     keeps_newest = sizes[_PAYLOADS].get(ended_round_id, 0) <= NEWEST_PAYLOAD_FRACTION * quotas.payloads
     steps = (
@@ -134,25 +136,3 @@ def measure_retained_bytes(floors: Floors, sizes: TierSizes) -> int:
         for round_id, size_bytes in round_sizes.items()
         if round_id >= floor
     )
-
-
-def find_round_checkpoint(partition: Partition, round_id: int, floor: int) -> BlobRef | None:
-    """Return the checkpoint after round `round_id`; if `partition` missed that round, the last one before."""
-    if round_id < floor:
-        raise InputError(f"round {round_id} is past retention; the oldest retained round is {floor}")
-    earlier_ids = [key for key in partition.retained_rounds if floor <= key <= round_id]
-    return partition.retained_rounds[max(earlier_ids)].checkpoint if earlier_ids else None
-
-
-def remove_scores(checkpoint: Checkpoint) -> Checkpoint:
-    """Return `checkpoint` without each gateway's loss, which a read-only client may not learn."""
-    if not checkpoint.is_compressed:  # Release 0.1.0.
-        checkpoint = checkpoint.compress_state()
-    state = replace(checkpoint, planner=b"", estimates=b"").decompress_state()
-    registry = msgspec.msgpack.decode(state.registry, type=Registry)
-    for farm in registry.farms.values():
-        for gateway in farm.gateways.values():
-            models = tuple(replace(item, validation=None, comparison=None) for item in gateway.entry.models)
-            gateway.entry = replace(gateway.entry, scores=None, validation=None, models=models)
-    stripped = replace(state, registry=msgspec.msgpack.encode(registry))
-    return replace(stripped.compress_state(), planner=checkpoint.planner, estimates=checkpoint.estimates)

@@ -9,18 +9,18 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.api import metrics
 from joulefed.coordinator.log import history
-from joulefed.coordinator.log.formats import Checkpoint, RoundRecord
-from joulefed.coordinator.log.records import View, decode_stored, encode_stored
+from joulefed.coordinator.log.formats import RoundRecord
+from joulefed.coordinator.log.records import View, encode_stored
+from joulefed.coordinator.log.round_ledgers import read_round_ledger
 from joulefed.coordinator.state import inspection
 from joulefed.coordinator.state.batteries import list_batteries
 from joulefed.coordinator.state.model_commands import get_model
 from joulefed.coordinator.state.outcomes import add_scores, list_scores
 from joulefed.coordinator.state.quality import collect_figures
-from joulefed.coordinator.state.retention import find_round_checkpoint, remove_scores
 from joulefed.coordinator.state.rounds import build_cluster_status
 from joulefed.coordinator.state.validation import compare_models
 from joulefed.coordinator.worker.partition_worker import Worker
-from joulefed.errors import InputError, UnavailableError
+from joulefed.errors import InputError
 from joulefed.protocol import endpoints, operator, sums
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.endpoints import Endpoint, ParametersT, ResultT
@@ -218,7 +218,7 @@ class Queries:
         raise InputError("no training round has ended")
 
     async def get_round_ledger(self, query: operator.LedgerQuery) -> bytes:
-        """Return a partition's devices and ledger at the end of a round, in the format of a checkpoint."""
+        """Return a partition's devices and ledger at the end of a round, as a checkpoint or segments."""
         if query.partition >= (count := len(self._tracker.view.heads)):
             raise InputError(f"partition={query.partition} is not below partition_count={count}")
         return await self._worker.call_owner(
@@ -251,16 +251,11 @@ class Queries:
     async def get_partition_ledger(self, query: operator.LedgerQuery) -> bytes:
         partition = self._worker.get_owned_partition()
         floors = self._tracker.view.heads[partition.index].get_floors()
-        if partition.spec is not None and partition.spec.round_id <= query.round_id:
-            if partition.is_round_active:
-                raise UnavailableError(f"partition {partition.index} has yet to end round {query.round_id}")
-            # The round ended moments ago. Without `previous`, this is no entry of the log, and may change.
-            checkpoint = replace(partition.build_checkpoint(None, 0), previous=None)
-        elif ref := find_round_checkpoint(partition, query.round_id, floors.decisions):
-            checkpoint = decode_stored(await self._read_blob(ref), Checkpoint)
-        else:
-            return b""
-        return encode_stored(remove_scores(checkpoint))
+        try:
+            ledger = await read_round_ledger(self._read_blob, partition, query, floors.decisions)
+        except BlobNotFoundError as error:
+            raise InputError(str(error)) from error
+        return b"" if ledger is None else encode_stored(ledger)
 
     async def list_partition_batteries(self, query: operator.BatteryQuery) -> operator.BatteryList:
         return list_batteries(self._worker.get_owned_partition(), query, self._tracker.clock.get_time())
