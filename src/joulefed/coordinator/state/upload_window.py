@@ -31,8 +31,11 @@ COMMIT_TARGET_S = 1.0  # From the arrival of a batch to its reply, beyond the wa
 # Each reply changes the window by this many times its batch's size, times the unused part of the target.
 WINDOW_GAIN = 2.0
 MAX_INCREASE = 1.0
-MAX_DECREASE = 0.5
-CONGESTION_FACTOR = 0.85  # Per measurement of the link.
+MAX_DECREASE = 0.3
+# Soon after an overload, the window is near the right size, and would oscillate if it doubled again.
+RECENT_OVERLOAD_S = 10.0
+MAX_CAUTIOUS_INCREASE = 0.15
+CONGESTION_FACTOR = 0.95  # Per measurement of the link.
 SLOW_BACKHAUL_S = 1.0
 CONGESTED_ARRIVAL_TIMEOUT_S = 20.0  # The gateway may be gone.
 MAX_ARRIVAL_S = 120.0  # Then the planner no longer expects the batch.
@@ -65,6 +68,7 @@ class UploadWindow:
         self._counted_bytes = 0
         self._next_admission_s = -math.inf
         self._is_link_congested = False
+        self._overloaded_at_s = -math.inf
 
     def add_waiting(self, upload: Upload) -> None:
         """Replace any earlier attempt.
@@ -91,10 +95,16 @@ class UploadWindow:
         """A window that is not used does not grow, since the next burst would fill it at once."""
         if self.uploads.get(upload.key) is not upload:
             return
-        may_grow = 2 * self._counted_bytes >= self.window_bytes and not self._is_link_congested
+        max_change = MAX_INCREASE
+        if self._is_link_congested or 2 * self._counted_bytes < self.window_bytes:
+            max_change = 0.0
+        elif now_s < self._overloaded_at_s + RECENT_OVERLOAD_S:
+            max_change = MAX_CAUTIOUS_INCREASE
         target_s = commit_interval_s + COMMIT_TARGET_S
         change = WINDOW_GAIN * (1 - (now_s - upload.changed_at_s) / target_s)
-        change = min(max(change, -MAX_DECREASE), MAX_INCREASE if may_grow else 0.0)
+        change = min(max(change, -MAX_DECREASE), max_change)
+        if change < 0:
+            self._overloaded_at_s = now_s
         window_bytes = self.window_bytes + change * upload.size_bytes
         self.window_bytes = min(max(window_bytes, upload.size_bytes), MAX_WINDOW_BYTES)
         self.remove_upload(upload.key)
@@ -113,6 +123,7 @@ class UploadWindow:
                 self._discount_upload(upload)
         if is_congested and 2 * self._counted_bytes >= self.window_bytes:
             self.window_bytes *= CONGESTION_FACTOR
+            self._overloaded_at_s = now_s
         floor_bytes = min(MIN_BACKLOG_FRACTION * waiting_bytes, INITIAL_WINDOW_BYTES)
         self.window_bytes = max(self.window_bytes, floor_bytes)
 
