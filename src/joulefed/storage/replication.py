@@ -25,7 +25,8 @@ from joulefed.storage.repair import Repairer
 
 MIN_WRITE_TIMEOUT_S = 2.0
 MAX_WRITE_TIMEOUT_S = 8.0
-UNHEDGED_PERIOD_S = 10.0  # After a hedge has won, so that a slow replica does not delay every write.
+HEDGE_FACTOR = 2.5  # Of the last write's duration.
+AVOIDANCE_PERIOD_S = 10.0  # A replica that has lost to a hedge is asked last, so it delays only one write.
 RECENT_REF_COUNT = 16  # The retry of a failed commit can write the same blobs again.
 
 
@@ -52,7 +53,8 @@ class ReplicatedBlobStore:
         self._repairer = Repairer(self._local, self._peer_set)
         self._writes = BackgroundTasks()
         self._last_write_duration_s = 0.0
-        self._unhedged_until_s = 0.0
+        self._hedged_duration_s = 0.0  # Of the last write that asked only a majority at first.
+        self._avoided_until_s: dict[str, float] = {}  # By replica name.
         # Of the log blobs that this worker has stored on a majority, which need not include its own disk.
         self._written_sizes: defaultdict[int, Counter[BlobKind]] = defaultdict(Counter)  # By round id.
         self._recent_refs: deque[BlobRef] = deque(maxlen=RECENT_REF_COUNT)
@@ -164,12 +166,18 @@ class ReplicatedBlobStore:
                 return self._writes.start_task(replica.write_blob(ref, data, timeout_s))
             return self._writes.start_task(replica.write_blob(ref, data))
 
-        if time.monotonic() < self._unhedged_until_s:
-            hedge_delay_s = 0.0
+        started_at_s = time.monotonic()
         replicas: list[Replica] = [self._local, *self._peer_set.get_ranked_peers()]
+        if hedge_delay_s:
+            replicas.sort(key=lambda replica: self._avoided_until_s.get(replica.name, 0.0) > started_at_s)
+            # While the links are full, every write is slow, and a further copy would slow them more.
+            usual_s = min(HEDGE_FACTOR * self._hedged_duration_s, timeout_s / 2)
+            hedge_delay_s = max(hedge_delay_s, usual_s)
         are_enough = self._peer_set.get_membership().has_storage_majority
         holders = await collect_results(
             replicas, start_write, are_enough, hedge_delay_s, "no majority stored the blob"
         )
-        if hedge_delay_s and holders.keys() != set(replicas[: len(holders)]):
-            self._unhedged_until_s = time.monotonic() + UNHEDGED_PERIOD_S
+        if hedge_delay_s:
+            self._hedged_duration_s = time.monotonic() - started_at_s
+            for replica in set(replicas[: len(holders)]) - holders.keys():
+                self._avoided_until_s[replica.name] = time.monotonic() + AVOIDANCE_PERIOD_S
