@@ -9,13 +9,15 @@ from collections.abc import Sequence
 import numpy as np
 
 from joulefed.planner.ledger.ledger import Ledger
-from joulefed.planner.types import Mask, PartitionForecast
+from joulefed.planner.types import Mask, PartitionForecast, RoundSpec
 from joulefed.protocol.cohorts import find_next_start
 from joulefed.protocol.messages import Cohort
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.protocol.settings import RoundSettings
 
 SUPPLY_FACTOR = 7.0  # The cohort could run this multiple of the quorum's jobs.
+MIN_SUPPLY_FACTOR = 4.0  # With less for one of several models, all of that model's farms are called.
+MIN_SPREAD_GATEWAY_COUNT = 20
 MAX_FRACTION = 0.5  # A larger cohort saves too little.
 # Standby gateways join from the first of these fractions of the deadline until the second. They never start
 # before this multiple of the last round's delay, or a slow round would cause a slower one.
@@ -64,6 +66,22 @@ def choose_cohort(
         first_join_lead_s=settings.deadline_s - min(first_join_s, last_join_s / 2),
         last_join_lead_s=settings.deadline_s - last_join_s,
     )
+
+
+def find_scarce_models(ledger: Ledger, spec: RoundSpec, partition_count: int) -> int:
+    """Return the bits of the models that too few farms can train for a cohort to supply their quorums."""
+    if spec.cohort is None:
+        return 0
+    table = ledger.gateways
+    supplies = np.minimum(table.sensor_count, table.capacity) * ~table.is_disabled
+    bits = 0
+    for model in spec.models:
+        is_able = ledger.get_model_bits() & model.bit != 0
+        # A few farms may all be in this partition.
+        factor = partition_count if np.count_nonzero(is_able) >= MIN_SPREAD_GATEWAY_COUNT else 1
+        if factor * spec.cohort.fraction * (supplies @ is_able) < MIN_SUPPLY_FACTOR * model.quorum:
+            bits |= model.bit
+    return bits
 
 
 def find_active_farms(ledger: Ledger, is_called: Mask) -> Mask:

@@ -11,6 +11,9 @@ from collections.abc import Sequence
 from joulefed.planner.types import ModelForecast, ModelQuota, PartitionForecast
 
 MARGIN_SIGMA_COUNT = 2.5
+PREDICTION_ERROR = (
+    0.08  # Of a model's missing updates: by so many the count of possible jobs may be too high.
+)
 # A model's jobs fail if they succeed at less than this fraction of the best model's rate.
 MIN_RELATIVE_SUCCESS_RATE = 0.25
 
@@ -64,6 +67,7 @@ def find_pursued_models(models: Sequence[ModelQuota], totals: Sequence[ModelFore
     """`models` and their `totals` are in the order of `order_models`."""
     is_pursued = []
     claims: list[tuple[ModelQuota, float, float]] = []  # Each with its missing updates, and their margin.
+    claimed_loss = 0.0
     for model, total, is_failing in zip(models, totals, find_failing_models(totals), strict=True):
         missing_count = model.quorum - total.expected_count
         job_count = total.possible_count
@@ -74,17 +78,19 @@ def find_pursued_models(models: Sequence[ModelQuota], totals: Sequence[ModelFore
         ]
         claimed_count = sum(count for _, count in earlier)
         offload_count = sum(count for other, count in earlier if not other.is_local)
+        pending_loss = max(total.accepted_count + total.pending_count - total.expected_count, 0.0)
         supplies = [(job_count, 0.0), (total.joint_count, claimed_count)]
         if not model.is_local:
             supplies.append((total.joint_offload_count, offload_count))
-        pending_loss = max(total.accepted_count + total.pending_count - total.expected_count, 0.0)
         is_reachable = not is_failing and all(
-            _can_supply(count, rate, pending_loss, missing_count + claimed) for count, claimed in supplies
+            _can_supply(count, rate, pending_loss + claimed_loss * (claimed > 0), missing_count + claimed)
+            for count, claimed in supplies
         )
         is_pursued.append(is_reachable or total.accepted_count + total.pending_count >= model.quorum)
         if is_pursued[-1] and missing_count > 0:
             margin = MARGIN_SIGMA_COUNT * math.sqrt(missing_count * (1 - rate) + pending_loss)
-            claims.append((model, missing_count, margin))
+            claims.append((model, missing_count, margin + PREDICTION_ERROR * missing_count))
+            claimed_loss += pending_loss
     return is_pursued
 
 

@@ -112,6 +112,8 @@ class Selector:
         if snapshot.terms and len(holds := snapshot.terms.build_holds(senders)):
             state.contacts.table.hold_until_s[holds["gateway"]] = holds["hold_until_s"]
             plan = plan._replace(holds=holds)
+        if state.called_bits:  # A gateway that takes part may send nothing after the round.
+            plan = plan._replace(called=self._call_overdue_gateways(senders))
         repeat_jobs(ledger, decisions, now_s)
         return plan
 
@@ -120,7 +122,10 @@ class Selector:
         if self._state is None:
             return senders[:0]
         overdue_farms = self._state.is_farm_overdue.nonzero()[0]
-        called = senders[np.isin(self.ledger.gateways.farm[senders], overdue_farms)]
+        is_called = np.isin(self.ledger.gateways.farm[senders], overdue_farms)
+        called: Indexes = senders[
+            is_called | (self.ledger.get_model_bits()[senders] & self._state.called_bits != 0)
+        ]
         self._history.gateways.called_round_number[called] = self.ledger.round_number + 1
         return called
 

@@ -55,7 +55,8 @@ class Progress:
             ready_at_s[order] = simulate_fifo(gateways[transfers], ready_at_s[order], transfer_s[transfers])
             finish_at_s[rows] = ready_at_s[: len(rows)] + latency_s[gateways[rows]]
         rows = (~is_local & ~is_lost).nonzero()[0]
-        finish_at_s[rows] = self.queues.admit_core_jobs(gateways[rows], sent_at_s[rows], np.inf)[1]
+        job_cpu_s = state.get_job_cpu_times(gateways[rows], self.models[rows])
+        finish_at_s[rows] = self.queues.admit_core_jobs(gateways[rows], sent_at_s[rows], np.inf, job_cpu_s)[1]
 
         if self.transfers.is_large.any():
             self._wait_for_next_batches(now_s)

@@ -37,13 +37,19 @@ class Queues:
         return np.asarray(backlog_s.clip(0.0, MAX_DOWNLOAD_WAIT_S) + self.latency_s)
 
     def admit_core_jobs(
-        self, gateways: Indexes, sent_at_s: Floats, limit_at_s: Floats | float
+        self,
+        gateways: Indexes,
+        sent_at_s: Floats,
+        limit_at_s: Floats | float,
+        job_cpu_s: Floats | None = None,
     ) -> tuple[Mask, Floats]:
         """Enqueue the uploaded jobs that finish by `limit_at_s`. Return which, and all finish times.
 
-        The jobs must be sorted by gateway, in order of service.
+        The jobs must be sorted by gateway, in order of service. `job_cpu_s` is by job, and by default that of
+        each job's gateway.
         """
-        cores, done_at_s = self.cores.schedule_jobs(gateways, sent_at_s, self.job_cpu_s[gateways])
+        job_cpu_s = self.job_cpu_s[gateways] if job_cpu_s is None else job_cpu_s
+        cores, done_at_s = self.cores.schedule_jobs(gateways, sent_at_s, job_cpu_s)
         finish_at_s = done_at_s + self.latency_s[gateways]
         is_admitted = finish_at_s <= limit_at_s
         self.cores.add_jobs(gateways[is_admitted], cores[is_admitted], done_at_s[is_admitted])

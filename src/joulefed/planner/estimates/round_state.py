@@ -24,7 +24,10 @@ MAX_WINDOW_FRACTION = 0.5  # Of the deadline: no policy waits for a longer wake 
 ROUNDING_MARGIN_J = 1e-9  # Keeps `cost <= budget - reserve` true in any order of evaluation.
 TIE_BREAK_FRACTION = 1e-3  # The range of the random factor that orders equal sensors.
 MIN_DRAIN_PROBABILITY = 0.01  # Per period, of a loss beyond the reserve. Less is a gauge's noise.
-NO_MODEL, SURPLUS = -1, -2  # In place of a model's index; see selection/allocation.py.
+# In place of a model's index; see selection/allocation.py.
+NO_MODEL = -1
+SURPLUS = -2  # Of a sensor.
+SPLIT = -3  # Of a farm.
 
 
 class RoundSensors(Table):
@@ -35,7 +38,7 @@ class RoundSensors(Table):
 
 
 class RoundFarms(Table):
-    model: Indexes = add_column("i1", NO_MODEL)  # If the whole farm is allocated to one.
+    model: Indexes = add_column("i1", NO_MODEL)  # The one that all of its jobs are allocated to.
 
 
 class RoundState:
@@ -71,6 +74,7 @@ class RoundState:
         self.models = order_models(spec.list_models(), spec.round_id)
         self.due_bits = sum(model.bit for model in self.models)
         self.local_bits = sum(model.bit for model in self.models if model.is_local)
+        self.preferences: list[tuple[int, float]] = []  # See `Demand.compute_preferences`.
         self.failing_bits = 0  # The jobs of these models say nothing about the others' success.
         self.quorum: float = spec.quorum  # See `Demand.quorum`.
         self.sensors = RoundSensors()
@@ -80,6 +84,7 @@ class RoundState:
         self.contacts = Contacts(ledger, history, spec, now_s)
         self.arrivals = Arrivals(ledger, self.statistics, self.salt, self._find_active_sensors())
         self.is_farm_overdue: Mask = np.zeros(0, bool)  # For the next round, once this one has closed.
+        self.called_bits = 0  # The gateways of these models take part in the next round.
         self.predictor = SensorPredictor(ledger, history, self.arrivals, spec)
         self.max_farm_size = int(np.bincount(ledger.sensors.farm).max(initial=0)) - ledger.sensors.row_count
         self.add_declared_rows()
@@ -106,26 +111,36 @@ class RoundState:
         self.is_live: Mask = is_live | (np.bincount(farms, is_live)[farms] == 0)
         self.slot_counts: Indexes = slot_counts * self.policy.allows_offload
 
+    def get_job_cpu_times(self, gateways: Indexes, model_indexes: Indexes) -> Floats:
+        """The arguments are broadcast against each other."""
+        by_model_s, default_s = self.ledger.model_job_cpu_s, self.ledger.gateways.job_cpu_s[gateways]
+        if not len(by_model_s):
+            return default_s + np.zeros(model_indexes.shape)
+        job_cpu_s = by_model_s[gateways.clip(0, len(by_model_s) - 1), model_indexes]
+        return np.where((job_cpu_s > 0) & (gateways < len(by_model_s)), job_cpu_s, default_s)
+
     def update_job_costs(self) -> None:
-        """Set each gateway's CPU time per job, and the parameters of its batches, by its farm's model."""
+        """Set each gateway's mean CPU time of a new job, and the parameters that it sends at a time."""
         ledger, table = self.ledger, self.ledger.gateways
         self.job_cpu_s: Floats = table.job_cpu_s
         self.batch_parameter_counts: Indexes = table.slice_parameter_count
         if not self.spec.models:
             return
         indexes = np.array([model.index for model in self.models])
-        job_cpu_s = np.zeros((table.row_count, len(indexes)))
-        job_cpu_s[: len(ledger.model_job_cpu_s)] = ledger.model_job_cpu_s[:, indexes]
-        job_cpu_s = np.where(job_cpu_s > 0, job_cpu_s, table.job_cpu_s[:, None])
         sizes = np.array([model.parameter_count for model in self.models])
         sizes = np.where(sizes > 0, sizes, table.slice_parameter_count[:, None])
-        # A gateway without a model of its own is expected to serve all that it can.
-        is_served = ledger.get_model_bits()[:, None] >> indexes & 1 != 0
-        is_own = np.append(self.farms.model, NO_MODEL)[table.farm, None] == indexes
-        is_served = np.where(is_own.any(axis=1, keepdims=True), is_own, is_served)
+        # A gateway without a model of its own may get any that it can serve.
+        farm_models = np.append(self.farms.model, NO_MODEL)[table.farm, None]
+        is_served = np.where(
+            farm_models >= 0, farm_models == indexes, ledger.get_model_bits()[:, None] >> indexes & 1
+        )
         weights = is_served * np.array([model.quorum for model in self.models]) + 1e-9
+        job_cpu_s = self.get_job_cpu_times(np.arange(table.row_count)[:, None], indexes)
         self.job_cpu_s = np.average(job_cpu_s, axis=1, weights=weights)
-        self.batch_parameter_counts = np.average(sizes, axis=1, weights=weights).round().astype(np.int64)
+        mean_counts = np.average(sizes, axis=1, weights=weights).round().astype(np.int64)
+        self.batch_parameter_counts = np.where(
+            farm_models[:, 0] == SPLIT, (sizes * is_served).sum(axis=1), mean_counts
+        )
 
     def reset_availability(self) -> None:
         """Set what the gateways can take in a round without jobs."""

@@ -161,7 +161,7 @@ def fill_window_quota(
 ) -> tuple[DecisionReason, Floats]:
     """Give jobs to any waiting sensors. Partitions share them in proportion to their candidates."""
     state, arrivals, peers = snapshot.state, snapshot.state.arrivals, snapshot.current_peers
-    elapsed_s, quorum = state.get_elapsed_time(admission.now_s), state.quorum
+    elapsed_s, quorum = state.get_elapsed_time(admission.now_s), snapshot.pursued_quorum
     job_count, reason = (
         snapshot.farm_job_counts.sum() + snapshot.added_job_count,
         DecisionReason.AWAITING_PLAN,

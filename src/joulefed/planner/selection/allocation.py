@@ -15,24 +15,31 @@ import math
 import numpy as np
 
 from joulefed.planner.arrays import hash_to_unit_interval, rank_within_groups
-from joulefed.planner.estimates.round_state import NO_MODEL, SURPLUS
-from joulefed.planner.models import MARGIN_SIGMA_COUNT
+from joulefed.planner.estimates.round_state import NO_MODEL, SPLIT, SURPLUS
+from joulefed.planner.models import MARGIN_SIGMA_COUNT, PREDICTION_ERROR
 from joulefed.planner.selection.demand import MAX_WHOLE_FARM_FRACTION, Demand
 from joulefed.planner.selection.ranking import FinishTimes
 from joulefed.planner.selection.tally import Tally
-from joulefed.planner.selection.target import ROUNDING_COUNT, Target, compute_margin
+from joulefed.planner.selection.target import ROUNDING_COUNT, Target, TimeGrid, compute_margin
 from joulefed.planner.types import Floats, Indexes
 from joulefed.protocol.models import MAX_MODEL_COUNT
 
 # Models whose eligible sensors differ in number by less than this factor count as equally constrained.
 SUPPLY_STEP = 1.25
+RESERVE_FRACTION = 2 * PREDICTION_ERROR  # Of the quotas of the models that only offload.
 
 
 class Allocation:
     """Arrays are by candidate, or by model in the order of `demand.models`."""
 
     def __init__(
-        self, tally: Tally, demand: Demand, times: FinishTimes, excess: Indexes, target: Target
+        self,
+        tally: Tally,
+        demand: Demand,
+        times: FinishTimes,
+        excess: Indexes,
+        grid: TimeGrid,
+        target: Target,
     ) -> None:
         """The candidates in `excess` are beyond their farms' limits."""
         self._state = tally.state
@@ -61,25 +68,20 @@ class Allocation:
             for model in demand.models
         ]
 
-        is_timely = progress.finish_at_s <= target.limit_at_s
-        self._committed_counts = np.array(
+        self._grid = grid
+        self._now_s = tally.now_s
+        # By model and time: the expected updates of this partition's jobs so far.
+        self._committed_curves = np.array(
             [
-                (progress.is_accepted + progress.yields * is_timely) @ (progress.models == model.index)
-                for model in demand.models
+                np.count_nonzero(progress.is_accepted & is_own)
+                + grid.accumulate_curve(progress.finish_at_s, progress.yields * is_own, tally.now_s)
+                for is_own in (progress.models == model.index for model in demand.models)
             ]
         )
-        quorums = np.array([model.quorum for model in demand.models])
-        missing_counts = quorums - demand.peer_counts - self._committed_counts
-        self._rate = rate = min(progress.offload_rate, progress.local_rate)
-        sigma_counts = np.full(len(quorums), MARGIN_SIGMA_COUNT)
-        if tally.is_energy_scarce:  # As in `Target`.
-            sigma_counts = np.minimum(sigma_counts, np.log10(quorums))
-        margins = list(
-            map(compute_margin, missing_counts, demand.variances, [1 - rate] * len(quorums), sigma_counts)
-        )
+        self._rate = min(progress.offload_rate, progress.local_rate)
         self._shares = demand.compute_shares(target.share)
-        self._needs = self._shares * missing_counts.clip(0) * demand.is_served
-        self._quotas = self._shares * (missing_counts + margins).clip(0) * demand.is_served
+        self._count_needs(tally.is_energy_scarce)
+        self._select_time(target.limit_at_s)
         self._levels = [
             math.floor(math.log(1 + float(weights @ is_eligible), SUPPLY_STEP))
             for is_eligible in self._is_eligible
@@ -89,32 +91,87 @@ class Allocation:
             demand.is_served.nonzero()[0].tolist(),
             key=lambda position: (self._levels[position], demand.models[position].is_local),
         )
+        self._reserve_offloads()
 
-    def find_end_times(self) -> tuple[float, float]:
-        """Return when this partition can have every model's updates: without their margins, and with them."""
-        end_at_s = np.full(2, -np.inf)
-        finish_at_s = np.full(len(self._is_local), np.inf)  # For any model so far.
-        joint_counts = np.array([-ROUNDING_COUNT, 0.0])
+    def _count_needs(self, is_energy_scarce: bool) -> None:
+        """Set, by model and time, the updates that this partition should add, without and with margins."""
+        demand = self._demand
+        quorums = np.array([model.quorum for model in demand.models])
+        missing_counts = (quorums - demand.peer_counts)[:, None] - self._committed_curves
+        sigma_counts = np.full(len(quorums), MARGIN_SIGMA_COUNT)
+        if is_energy_scarce:  # As in `Target`.
+            sigma_counts = np.minimum(sigma_counts, np.log10(quorums))
+        margins = [
+            compute_margin(counts[-1], variance, 1 - self._rate, sigma_count)
+            for counts, variance, sigma_count in zip(
+                missing_counts, demand.variances, sigma_counts, strict=True
+            )
+        ]
+        shares = (self._shares * demand.is_served)[:, None]
+        self._need_curves = shares * missing_counts.clip(0)
+        self._quota_curves = shares * (missing_counts + np.array(margins)[:, None]).clip(0)
+
+    def _select_time(self, limit_at_s: float) -> None:
+        index = self._grid.find_last_index(limit_at_s)
+        self._committed_counts = self._committed_curves[:, index]
+        self._needs = self._need_curves[:, index]
+        self._quotas = self._quota_curves[:, index]
+
+    def _reserve_offloads(self) -> None:
+        """Keep the last offloads from the model that can train locally, in case the others lose more jobs.
+
+        A slot is spent for the whole round, and the other models have no alternative to it.
+        """
+        offloading = [position for position in self._order if not self._demand.models[position].is_local]
+        if len(offloading) in (0, len(self._order)):
+            return
+        is_eligible = np.any([self._is_eligible[position] for position in offloading], axis=0)
+        rows = (is_eligible & (self._finish_at_s[0] < np.inf) & (self._yields[0] > 0)).nonzero()[0]
+        quota = self._quotas[offloading].sum()
+        can_run = self._finish_at_s.min(axis=0) < np.inf
+        spare_count = min(self._yields[0, rows].sum() - quota, self._yields[1] @ can_run - self._quotas.sum())
+        rows = rows[(-self._finish_at_s[0, rows]).argsort()]
+        rows = rows[
+            : _count_prefix(
+                self._yields[0, rows], min(RESERVE_FRACTION * quota + math.sqrt(quota), spare_count)
+            )
+        ]
+        self._finish_at_s[0, rows] = np.inf
+        self._finish_at_s[1, rows] = self._times.local_at_s[rows]
+        self._prices[1, rows] = self._options.local_prices[rows]
+        self._is_local[rows] = True
+
+    def postpone_target(self, target: Target) -> None:
+        """Make `target` late enough for this partition's part of every model's quorum, and of its margin."""
+        grid, curves = self._grid, np.array((self._need_curves - ROUNDING_COUNT, self._quota_curves))
+        # By margin and time: the most updates that a model lacks, or the most constrained ones together.
+        shortfalls = np.zeros((2, len(grid.times_s)))
+        joint_needs = np.zeros_like(shortfalls)
+        joint_at_s = np.full(len(self._is_local), np.inf)
         for position in self._order:
             mode = int(self._demand.models[position].is_local)
             own_at_s = np.where(self._is_eligible[position], self._finish_at_s[mode], np.inf)
-            finish_at_s = np.minimum(finish_at_s, own_at_s)
-            counts = np.array([self._needs[position], self._quotas[position]])
-            joint_counts += counts
-            for times_s, needed_counts in (
-                (own_at_s, counts - (ROUNDING_COUNT, 0)),
-                (finish_at_s, joint_counts),
-            ):
-                rows = ((times_s < np.inf) & (self._yields[mode] > 0)).nonzero()[0]
-                if len(rows):
-                    rows = rows[times_s[rows].argsort()]
-                    ranks = (
-                        self._yields[mode, rows].cumsum().searchsorted(needed_counts).clip(0, len(rows) - 1)
-                    )
-                    end_at_s = np.maximum(
-                        end_at_s, np.where(needed_counts > 0, times_s[rows[ranks]], -np.inf)
-                    )
-        return end_at_s[0], end_at_s[1]
+            joint_at_s = np.minimum(joint_at_s, own_at_s)
+            joint_needs += curves[:, position].clip(0)
+            for finish_at_s, needs in ((own_at_s, curves[:, position]), (joint_at_s, joint_needs)):
+                lacking = needs - grid.accumulate_curve(finish_at_s, self._yields[mode], self._now_s)
+                # What no time can supply is no reason to wait.
+                shortfalls = np.maximum(shortfalls, lacking - lacking[:, -1:].clip(0))
+        end_at_s, limit_at_s = grid.times_s[(shortfalls <= 1e-6).argmax(axis=1)].tolist()
+        excess_s = self._estimate_excess_cpu_time()
+        target.postpone_times(end_at_s, min(limit_at_s + excess_s, self._state.limit_at_s))
+        self._select_time(target.limit_at_s)
+
+    def _estimate_excess_cpu_time(self) -> float:
+        """Return by how much the slowest model's jobs exceed the mean CPU time, which the ranking uses."""
+        state = self._state
+        is_split = np.append(state.farms.model, NO_MODEL)[state.ledger.gateways.farm] == SPLIT
+        gateways = is_split.nonzero()[0]
+        if not len(gateways):
+            return 0.0
+        indexes = np.array([self._demand.models[position].index for position in self._order])
+        excess_s = state.get_job_cpu_times(gateways[:, None], indexes).max(axis=1) - state.job_cpu_s[gateways]
+        return max(float(excess_s.mean()), 0.0)
 
     def allocate_candidates(self, target: Target) -> tuple[FinishTimes, Floats]:
         """Record each sensor's model. Return the allowed jobs' finish times, and each farm's price limit."""
@@ -187,7 +244,7 @@ class Allocation:
         fractions = (ranks + hash_to_unit_interval(farms, state.salt + 10)) / np.bincount(groups)[groups]
 
         indexes = np.full(len(chosen), NO_MODEL, np.int64)
-        is_split = np.zeros(len(farm_counts), bool)
+        is_split = state.farms.model == SPLIT
         order = sorted(self._order, key=lambda position: (self._levels[position], models[position].quorum))
         for position in order:
             model = models[position]
@@ -196,7 +253,9 @@ class Allocation:
                 counts[position] -= yields[is_trained_locally].sum()
             rows = (self._is_eligible[position] & (indexes == NO_MODEL) & ~is_trained_locally).nonzero()[0]
             is_large = farm_counts > MAX_WHOLE_FARM_FRACTION * model.quorum
-            is_split |= is_large
+            is_large |= state.farms.model == SPLIT
+            if len(order) > 1:
+                is_split[farms[rows]] |= is_large[farms[rows]]
             if position != order[-1]:
                 keys = self._rank_farms(model.index, farm_counts * ~is_large)[farms[rows]]
                 keys = np.where(is_large[farms[rows]], fractions[rows], keys)
@@ -212,7 +271,7 @@ class Allocation:
             len(farm_counts) * (MAX_MODEL_COUNT + 1),
         ).reshape(len(farm_counts), -1)[:, 1:]
         has_votes = votes.any(axis=1)
-        state.farms.model[has_votes] = np.where(is_split, NO_MODEL, votes.argmax(axis=1))[has_votes]
+        state.farms.model[has_votes] = np.where(is_split, SPLIT, votes.argmax(axis=1))[has_votes]
         return indexes
 
     def _rank_farms(self, index: int, farm_counts: Floats) -> Floats:
@@ -224,7 +283,7 @@ class Allocation:
         )
         # A farm keeps its model within the round, since a second model would cost it another batch.
         current = state.farms.model
-        keys += 2.0**32 * np.where(current == index, -1, current != NO_MODEL)
+        keys += 2.0**32 * np.where(current == index, -1, current >= 0)
         order = keys.argsort()
         fractions = np.empty(len(farms))
         counts = farm_counts[order] + 1e-6

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from joulefed.planner import models as model_rules
 from joulefed.planner.arrays import hash_to_unit_interval
-from joulefed.planner.cohorts import SUPPLY_FACTOR
+from joulefed.planner.cohorts import find_scarce_models
 from joulefed.planner.estimates.history import DEFAULT_ATTENDANCE, DEFAULT_SUCCESS_RATE, update_rate
 from joulefed.planner.estimates.progress import Progress
 from joulefed.planner.estimates.round_state import NO_MODEL, SURPLUS, RoundState
@@ -33,6 +33,7 @@ from joulefed.protocol.outcomes import Mode
 
 BACKOFF_ROUND_COUNT = 7  # A model whose jobs fail gets none in so many further rounds.
 MIN_MISSING_WEIGHT = 0.25  # Until the wake window ends, a missing sensor counts as at least this much.
+MIN_PRIORITY_SCALE = 0.05
 # A farm serves a single model if its jobs are at most this fraction of that model's quorum.
 MAX_WHOLE_FARM_FRACTION = 1 / 12
 
@@ -72,9 +73,13 @@ class _Supply:
         self._local_bits = state.local_bits
         # The models for which sensors that nobody knows yet may check in.
         self._unbounded_bits = 0
-        is_incomplete = arrivals.expects_unknown_sensors(heard_s) or state.contacts.is_recovering(now_s)
+        is_incomplete = (
+            arrivals.expects_unknown_sensors(heard_s) and 2 * arrivals.unknown_count > arrivals.arrived_count
+        )
+        is_incomplete |= state.contacts.is_recovering(now_s)
         if is_incomplete or arrivals.may_lack_farms(state.get_elapsed_time(now_s)):
-            self._unbounded_bits = int(np.bitwise_or.reduce(ledger.get_model_bits()[~table.is_disabled]))
+            is_active = state.contacts.table.is_active & ~table.is_disabled
+            self._unbounded_bits = int(np.bitwise_or.reduce(ledger.get_model_bits()[is_active]))
 
     def count_jobs(self, model_bits: int) -> float:
         """Return the most jobs that the models in `model_bits` can get together."""
@@ -98,7 +103,8 @@ def _list_standby_sensors(state: RoundState) -> tuple[Indexes, Indexes, Floats]:
     counts = np.bincount(relays[~is_single])
     groups = counts.nonzero()[0]
     gateways = np.append(groups, relays[is_single])
-    bits = state.ledger.get_model_bits()[gateways]
+    # To wait for a few farms, a round would have all others join too. Those few are called into the next.
+    bits = state.ledger.get_model_bits()[gateways] & ~state.called_bits
     bits[len(groups) :] &= ~excluded_bits[is_single]
     weights = np.append(counts[groups], np.ones(len(gateways) - len(groups)))
     return gateways, bits, state.statistics.able_fraction * weights.astype(np.float64)
@@ -119,6 +125,7 @@ class Demand:
         """`candidates` must be priced for all due models. `job_counts` is as in `_Supply`."""
         self._state = state
         self.models = models = state.models
+        state.called_bits = find_scarce_models(state.ledger, state.spec, len(peers) + 1)
         self._own = _forecast_models(
             state, progress, _Supply(state, progress, candidates, job_counts, now_s), now_s
         )
@@ -135,6 +142,7 @@ class Demand:
         self.is_served: Mask = is_served if is_served.any() else is_pursued
         self.served_bits = sum(model.bit for model in self._list_served())
 
+        self.pursued_quorum = int(quorums @ is_pursued)
         expected_counts = self._get_totals("expected_count")
         lossless_counts = self._get_totals("accepted_count") + self._get_totals("pending_count")
         self.variances = (lossless_counts - expected_counts).clip(0)
@@ -150,6 +158,22 @@ class Demand:
         self.shares = self.compute_shares(None)
         # The updates that this partition should add. A forecast replaces them with its own.
         self.quotas = self.shares * (quorums + margins - expected_counts).clip(0) * self.is_served
+
+    def compute_preferences(self, options: Options) -> list[tuple[int, float]]:
+        """Return the bit of each model that few sensors have labels for, and a priority scale for those."""
+        state = self._state
+        gateway_bits = state.ledger.get_model_bits()[options.local_gateways]
+        sensor_bits = gateway_bits & ~state.ledger.reports.excluded_model_bits[options.sensors]
+        served = self._list_served()
+        total_quorum = sum(model.quorum for model in served)
+        preferences = []
+        for model in served:
+            sensor_count = int(np.count_nonzero(gateway_bits & model.bit))
+            fraction = int(np.count_nonzero(sensor_bits & model.bit)) / max(sensor_count, 1)
+            ratio = fraction * total_quorum / model.quorum
+            if fraction < 1 / 2 and ratio < 1 and len(served) > 1:
+                preferences.append((model.bit, max(ratio**2, MIN_PRIORITY_SCALE)))
+        return preferences
 
     def compute_shares(self, plan_share: float | None) -> Floats:
         """Return this partition's part of each model's further jobs, if it has `plan_share` of all jobs."""
@@ -191,13 +215,19 @@ class Demand:
         return int(np.count_nonzero(counts >= [model.quorum for model in self.models]))
 
     def restrict_modes(self, options: Options, *, excludes_surplus: bool = False) -> Options:
-        """Return `options` without the local jobs of sensors that another model needs."""
+        """Return `options` without the jobs that serve no model that lacks some, if any does.
+
+        A sensor that is allocated to a model that only offloads loses its local job too.
+        """
         state = self._state
         offload_bits = options.find_offload_bits()
         bits = offload_bits | state.local_bits * (options.local_airtime_s < np.inf)
         can_train = state.local_bits >> self.choose_models(options.sensors, bits) & 1 != 0
         is_needed = state.sensors.model[options.sensors] != SURPLUS
         is_needed |= not excludes_surplus
+        is_lacking = np.maximum(self.quotas, self.shares * self._jobless_counts) > self._added_counts
+        if lacking_bits := sum(model.bit for model in compress(self.models, is_lacking)):
+            is_needed &= bits & lacking_bits != 0
         return options.restrict_options(is_needed[:, None], can_train & is_needed)
 
     def choose_models(self, sensors: Indexes, bits: Indexes) -> Indexes:
@@ -237,28 +267,15 @@ class Demand:
         jobs["model"] = preferred
 
     def learn_round(self) -> None:
-        """Keep which models have failed, and which farms have trained each. Call the farms that one needs."""
+        """Keep which models have failed, and which farms have trained each."""
         state = self._state
         ledger, failures = state.ledger, state.statistics.failed_round_numbers
         for model in self.models:
             if model.bit & self.failing_bits and not _is_backed_off(state, model.model_id):
                 failures[model.model_id] = ledger.round_number
-        if state.spec.cohort:
-            self._call_scarce_farms(state.spec.cohort.fraction)
         sensors = ledger.find_accepted_sensors()
         cells = ledger.sensors.farm[sensors], ledger.jobs.model[sensors]
         state.history.farms.served_round_numbers[cells] = ledger.round_number
-
-    def _call_scarce_farms(self, cohort_fraction: float) -> None:
-        """Call farms into the next round for each model that too few of a cohort's farms can train."""
-        state, table = self._state, self._state.ledger.gateways
-        draws = hash_to_unit_interval(table.farm, state.salt + 30)
-        for model, total in zip(self.models, self.totals, strict=True):
-            job_count = total.accepted_count + total.pending_count + total.possible_count
-            if job_count >= model.quorum and not model.bit & self.failing_bits:
-                is_called = draws < SUPPLY_FACTOR * model.quorum / job_count - cohort_fraction
-                is_called &= (state.ledger.get_model_bits() & model.bit != 0) & (table.farm >= 0)
-                state.is_farm_overdue[table.farm[is_called]] = True
 
     def _draw_models(self, sensors: Indexes, bits: Indexes) -> Indexes:
         """Draw in proportion to the models' needs. In a large fleet, the sensors of a farm draw alike."""

@@ -69,9 +69,8 @@ class Forecast:
                 curve = committed + grid.accumulate_curve(finish_at_s, yields, now_s)
                 self.target = target = Target(tally, grid, curve, committed, variance)
                 if tally.demand:
-                    self._allocation = Allocation(tally, tally.demand, times, excess, target)
-                    end_times_s = np.minimum(self._allocation.find_end_times(), state.limit_at_s)
-                    target.postpone_times(*end_times_s.tolist())
+                    self._allocation = Allocation(tally, tally.demand, times, excess, grid, target)
+                    self._allocation.postpone_target(target)
                 if abs(target.end_at_s - end_at_s) <= compute_tolerance(
                     state.get_elapsed_time(target.end_at_s)
                 ):

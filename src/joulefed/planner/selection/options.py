@@ -136,6 +136,8 @@ class Options:
         self.priority_scales = scales = state.sensors.priority_scale.take(sensors)
         is_new = reports.observation_tag.take(sensors) != reports.served_observation_tag.take(sensors)
         scales[is_new.nonzero()] *= NEW_OBSERVATION_SCALE
+        for bit, scale in state.preferences:
+            scales[_merge_slots(self._model_bits) & bit != 0] *= scale
         self.offload_delay_s = self.local_delay_s = np.zeros(len(sensors))  # See RISK_DELAY_FACTOR.
         offload_prices, local_prices = self.offload_j, self.local_j
         if state.has_drains:

@@ -108,6 +108,11 @@ class Tally:
         return (job_count + int(np.count_nonzero(is_able))) / sensor_count if sensor_count else None
 
     @property
+    def pursued_quorum(self) -> int:
+        """The sum of the quorums of the models that the round waits for."""
+        return self.demand.pursued_quorum if self.demand else self.state.spec.quorum
+
+    @property
     def missing_update_count(self) -> float:
         peer_count = sum(peer.accepted_count for peer in self.current_peers)
         return self.state.quorum - self.accepted_count - peer_count
@@ -276,7 +281,10 @@ class Tally:
         state.quorum = demand.quorum
         state.failing_bits = demand.failing_bits
         state.served_bits = demand.served_bits
-        if state.served_bits != state.due_bits:
+        preferences = demand.compute_preferences(candidates.options)
+        is_outdated = state.served_bits != state.due_bits or bool(preferences) != bool(state.preferences)
+        state.preferences = preferences
+        if is_outdated:
             self.candidates = Candidates(state, self.progress, self.peers, self.now_s)
             self._schedules.clear()
         return demand

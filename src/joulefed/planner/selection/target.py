@@ -60,7 +60,9 @@ class Target:
 
         `assigned` is the part of it from the jobs so far, and `variance` is the variance of that part.
         """
-        state, quorum, progress, times_s = tally.state, tally.state.quorum, tally.progress, grid.times_s
+        state, progress, times_s = tally.state, tally.progress, grid.times_s
+        # Of several models, one's surplus makes this time too early. The allocation then postpones it.
+        quorum = tally.pursued_quorum
         # The margin is a large part of a small quorum, which a fleet that is short of energy cannot afford.
         sigma_count = min(MARGIN_SIGMA_COUNT, math.log10(quorum) if tally.is_energy_scarce else math.inf)
         loss_rate = 1 - min(progress.offload_rate, progress.local_rate)
@@ -105,6 +107,8 @@ class Target:
         earliest_index = min(int(total.searchsorted(quorum - margins[quorum_index])), quorum_index)
         self.earliest_quorum_at_s = float(times_s[earliest_index])
         self.earliest_end_at_s: float = min(self.earliest_quorum_at_s + tolerance_s, self.end_at_s)
+        # No job that this partition knows of ends later.
+        self.last_job_at_s = float(times_s[curve.searchsorted(curve[-1] - 1e-9)])
         self.share = float(share)  # This partition's, of the further jobs.
         self.quota = float(quota)  # Expected updates that this partition should add.
         self.margin_count = float(share * margin_count)  # The part of it that only covers chance losses.

@@ -73,7 +73,9 @@ class Terms:
         # A sum of updates takes longer to send than one.
         holds_s = state.opened_at_s + min(delay_s, state.floor_start_s) - 2 * progress.queues.latency_s
         # One large batch must suffice, so it waits for every job that the target counts on.
-        limit_at_s = min(self.forecast.target.limit_at_s, state.opened_at_s + state.floor_start_s)
+        target = self.forecast.target
+        limit_at_s = min(target.limit_at_s, max(target.last_job_at_s, target.end_at_s))
+        limit_at_s = min(limit_at_s, state.opened_at_s + state.floor_start_s)
         return np.where(progress.transfers.is_large, limit_at_s - progress.queues.latency_s, holds_s)
 
     def build_holds(self, senders: Indexes) -> Records:

@@ -98,8 +98,15 @@ class VirtualRound:
                 previous.published_ids, previous.opened_s
             )
         states = (
-            ModelState(model_id=key, version=0, blob=_NO_BLOB, settings=settings, trained_at_s=trained_at_s)
-            for key, trained_at_s in self._trained_at_s.items()
+            ModelState(
+                model_id=model_id,
+                version=0,
+                blob=_NO_BLOB,
+                settings=model.settings,
+                trained_at_s=self._trained_at_s[model_id],
+                parameter_count=model.specification.parameter_count if model_id else 0,
+            )
+            for model_id, model in control.models.items()
         )
         ended = ended.replace_models(*states)
         heads = [Head(forecast=planner.get_partition_forecast(self.opened_s))]

@@ -63,7 +63,6 @@ class RoundTable(Settings, frozen=True):
     precision_bits: PrecisionBits = RoundSettings(quorum=1).precision_bits
     min_cohort_size: PositiveCount = RoundSettings(quorum=1).min_cohort_size
     priority: Priority = 0
-    training_period_s: Annotated[float, Meta(ge=0.001, le=MAX_QUANTITY)] | None = None
 
 
 class AddedModel(Settings, frozen=True):

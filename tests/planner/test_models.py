@@ -1,0 +1,203 @@
+"""Rounds that train several models, in the simulator."""
+
+import numpy as np
+import pytest
+
+from joulefed.planner.ledger.guard import BudgetViolationError, check_plan
+from joulefed.planner.models import is_round_complete, order_models
+from joulefed.planner.quorum import choose_quorums
+from joulefed.planner.types import ModelForecast, ModelQuota, PartitionForecast, Plan, RoundSpec
+from joulefed.protocol.outcomes import Mode, PolicyName
+from joulefed.protocol.settings import RoundSettings
+from joulefed.simulation.reporting.measures import Outcome
+from joulefed.simulation.virtual.coordinator import VirtualRound
+from joulefed.simulation.virtual.partition import VirtualPartition
+from joulefed.simulation.virtual.runner import Simulation
+from tests.support.partitioned_planner import PartitionedPlanner
+from tests.support.planner_fleet import build_reports
+from tests.support.planner_rounds import create_planner
+from tests.support.worlds import build_world, run_rounds
+
+FLEET = "fleet = {farm_count = 8, sensor_count = 600}\nround.quorum = 80"
+# 300 farms, of which a cohort takes part.
+LARGE_FLEET = """
+fleet = {farm_count = 300, sensor_count = 6000, wake_exponent = 2.0}
+round = {quorum = 150, min_cohort_size = 10}
+sensor.slice_bytes = 2097152
+"""
+
+
+@pytest.fixture(autouse=True)
+def raise_forecast_errors(monkeypatch):
+    def raise_error(error):
+        raise error
+
+    monkeypatch.setattr("joulefed.simulation.virtual.partition.log_forecast_error", raise_error)
+
+
+def add_models(*tables):
+    items = (f"{{name = 'model-{number}', {keys}}}" for number, keys in enumerate(tables, 1))
+    return f"added_model = [{', '.join(items)}]"
+
+
+def count_versions(measures):
+    return [model.published_count for model in measures.models]
+
+
+@pytest.mark.parametrize(
+    ("policy", "partition_count"),
+    [(PolicyName.INCREMENTAL, 0), (PolicyName.INCREMENTAL, 3), (PolicyName.BATCH, 0)],
+)
+def test_every_model_publishes_on_one_budget_and_only_the_default_trains_locally(policy, partition_count):
+    world = build_world(FLEET, add_models("quorum = 30", "quorum = 20, label_fraction = 0.3"))
+    planner = PartitionedPlanner(partition_count) if partition_count else None
+    measures, jobs = run_rounds(world, policy, 3, planner)
+    assert count_versions(measures) == [3, 3, 3]
+    assert measures.budget_violation_count == measures.capacity_violation_count == 0
+    assert (jobs["mode"][jobs["model"] > 0] == Mode.OFFLOAD).all()
+    assert not (world.excluded_model_bits[jobs["sensor"]] >> jobs["model"] & 1).any()
+    assert measures.assigned_count < 1.5 * 3 * 130
+
+
+def test_fleet_with_no_sensor_to_spare_is_divided_exactly():
+    sensors = "sensor = {dropout_probability = 0, harvest_j = 10, initial_charge = 0.9}"
+    world = build_world("fleet.farm_sizes = [4]\nround.quorum = 2", sensors, add_models("quorum = 2"))
+    measures, _ = run_rounds(world, None, 6)
+    assert count_versions(measures) == [6, 6]
+    assert measures.publish_delay_p99_s < 60
+
+
+@pytest.mark.parametrize("keys", ["label_fraction = 0.0", "label_fraction = 0.02", "farm_fraction = 1e-9"])
+def test_model_that_cannot_reach_its_quorum_costs_the_others_no_time(keys):
+    delays_s = []
+    for models in (add_models(), add_models(f"quorum = 30, {keys}")):
+        simulation = Simulation(build_world(FLEET, models))
+        results = [simulation.run_round() for _ in range(3)]
+        delays_s.append(results[-1].publish_delay_s)
+    assert results[-1].model_outcomes == {0: True, 1: False}
+    assert not results[-1].jobs["model"].any()
+    assert delays_s[1] < delays_s[0] + 3
+
+
+@pytest.mark.parametrize(
+    ("priorities", "expected"), [((1, 0), [4, 4, 0]), ((0, 1), [4, 0, 4]), ((0, 0), [4, 2, 2])]
+)
+def test_priority_decides_who_gets_scarce_slots_and_equal_models_take_turns(priorities, expected):
+    models = add_models(*(f"quorum = 90, priority = {priority}" for priority in priorities))
+    simulation = Simulation(
+        build_world(FLEET, "round = {quorum = 20, priority = 2}\ngateway.capacity = 20", models)
+    )
+    outcomes = [simulation.run_round().model_outcomes for _ in range(5)][1:]
+    assert [sum(outcome[model_id] for outcome in outcomes) for model_id in range(3)] == expected
+
+
+def test_model_trains_only_once_in_its_period():
+    world = build_world(FLEET, add_models("quorum = 20, training_period_s = 2700"))
+    measures, _ = run_rounds(world, None, 6)
+    assert [(model.published_count, model.abandoned_count) for model in measures.models] == [(6, 0), (2, 0)]
+
+
+def test_farms_of_a_large_fleet_serve_one_model_a_round_and_rotate():
+    simulation = Simulation(
+        build_world(LARGE_FLEET, "round.min_cohort_size = 300", add_models("quorum = 150"))
+    )
+    results = [simulation.run_round() for _ in range(5)][1:]
+    assert all(all(result.model_outcomes.values()) for result in results)
+    assert sum(item.batch_count for item in results) < 1.2 * sum(item.batch_sender_count for item in results)
+    jobs = np.concatenate([result.jobs for result in results])
+    jobs = jobs[jobs["outcome"] == Outcome.APPLIED]
+    gateways = [set(jobs["gateway"][jobs["model"] == model_id].tolist()) for model_id in (0, 1)]
+    turn_counts = np.bincount(np.concatenate([np.unique(result.jobs["gateway"]) for result in results]))
+    frequent = set((turn_counts >= 3).nonzero()[0].tolist())
+    assert len(frequent & gateways[0] & gateways[1]) > 0.9 * len(frequent) > 30
+
+
+def test_farms_of_a_small_trial_are_called_into_every_round():
+    world = build_world(LARGE_FLEET, add_models("quorum = 10, farm_fraction = 0.04"))
+    simulation = Simulation(world)
+    results = [simulation.run_round() for _ in range(5)]
+    assert simulation.newest_round.entry.cohort.fraction < 0.4
+    assert all(all(result.model_outcomes.values()) and result.publish_delay_s < 40 for result in results[1:])
+    jobs = np.concatenate([result.jobs for result in results])
+    assert (world.model_bits[jobs["gateway"]] >> jobs["model"] & 1).all()
+
+
+class FailingModelPartition(VirtualPartition):
+    """Every job of model 1 is lost, as if its trainer raised."""
+
+    def record_updates(self, sensors, now_s, model_indexes):
+        self.record_lost_jobs(sensors[model_indexes == 1], now_s)
+        super().record_updates(sensors[model_indexes == 0], now_s, model_indexes[model_indexes == 0])
+
+
+def test_model_whose_jobs_fail_is_left_out_of_the_next_rounds(monkeypatch):
+    def record_updates(self, sensors, now_s):
+        record_all(self, sensors, now_s)
+        self._accepted_counts[1] = 0
+
+    record_all = VirtualRound._record_updates
+    monkeypatch.setattr(VirtualRound, "_record_updates", record_updates)
+    world = build_world(
+        "fleet = {farm_count = 20, sensor_count = 2000}\nround.quorum = 150", add_models("quorum = 200")
+    )
+    simulation = Simulation(world, planner=FailingModelPartition())
+    results = [simulation.run_round() for _ in range(3)]
+    assert all(result.model_outcomes == {0: True, 1: False} for result in results)
+    assert results[0].publish_delay_s < 200
+    assert [bool(result.jobs["model"].any()) for result in results] == [True, False, False]
+    assert len(results[2].jobs) < 1.4 * 150
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"model": 3}, "not due"),
+        ({"model": 1, "mode": Mode.LOCAL.value}, "local job"),
+        ({"model": 2}, "cannot train"),
+        ({"model": 1, "sensor": 0}, "cannot train"),
+    ],
+)
+def test_guard_refuses_a_job_for_a_model_that_it_cannot_serve(changes, message):
+    planner = create_planner(4)
+    planner.ledger.model_bits = np.array([0b1011])
+    models = (ModelQuota(0, 2), ModelQuota(1, 1), ModelQuota(2, 1))
+    planner.open_round(RoundSpec(1, 0.0, 4, RoundSettings(quorum=2, policy=PolicyName.BATCH), None, models))
+    reports = build_reports(np.arange(4), excluded_model_bits=[0b10, 0, 0, 0])
+    planner.ledger.record_reports(reports, 400.0)
+    plan = planner.selector.build_plan(reports, 400.0)
+    check_plan(planner.ledger, plan, 400.0)
+    job = plan.assignments[plan.assignments["mode"] == Mode.OFFLOAD][-1:]
+    for name, value in changes.items():
+        job[name] = value
+    with pytest.raises(BudgetViolationError, match=message):
+        check_plan(planner.ledger, Plan(job, plan.decisions[:0]), 400.0)
+
+
+@pytest.mark.parametrize(
+    ("counts", "lacking", "expected"),
+    [
+        ((5, 5), None, True),
+        ((5, 4), None, False),  # The partition has yet to count.
+        ((5, 4), ModelForecast(4, 1, 4.0, 4.0, 0, 0, 0), False),  # A running job can complete it.
+        ((5, 4), ModelForecast(4, 0, 4.0, 4.0, 1, 1, 1), False),
+        ((5, 3), ModelForecast(3, 0, 3.0, 3.0, 1, 1, 1), True),
+        ((4, 3), ModelForecast(3, 0, 3.0, 3.0, 0, 0, 0), False),
+    ],
+)
+def test_round_is_complete_once_no_further_model_can_publish(counts, lacking, expected):
+    models = (ModelQuota(0, 5, priority=1), ModelQuota(1, 5))
+    assert order_models(models, 7) == list(models)
+    first = ModelForecast(counts[0], 0, counts[0], counts[0], 0, 0, 0)
+    forecasts = [
+        PartitionForecast(7, farm_count=1, models=(first, lacking) if lacking else ()),
+        PartitionForecast(),
+    ]
+    assert is_round_complete(7, models, counts, forecasts) is expected
+
+
+def test_lowest_priority_gets_the_lowered_quorum():
+    forecast = PartitionForecast(
+        reachable_count=150, sustainable_count=140, has_forecast=True, arrived_count=300, sensor_count=300
+    )
+    models = [RoundSettings(quorum=100, min_quorum=10, priority=priority) for priority in (0, 1)]
+    assert choose_quorums(models, [forecast]) == [40, 100]
