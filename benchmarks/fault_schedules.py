@@ -21,7 +21,13 @@ sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
 from tests.faults.injection.planted_bugs import PLANTED_BUGS
 from tests.faults.kinds import CLUSTER_KINDS, ETCD_KINDS, MEMBER_KINDS
 from tests.faults.runner import Result, run_schedule
-from tests.faults.schedules import add_cohorts, add_dense_batches, add_dithering, create_schedule
+from tests.faults.schedules import (
+    add_cohorts,
+    add_dense_batches,
+    add_dithering,
+    add_model_changes,
+    create_schedule,
+)
 from tests.faults.workload.core_bugs import CORE_BUGS
 
 
@@ -30,6 +36,8 @@ def run_seed(seed: int, options: argparse.Namespace) -> Result:
     structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.WARNING))
     directory = options.output_directory / f"seed-{seed}"
     schedule = create_schedule(seed, options.kinds, options.replicas)
+    if options.models:
+        schedule = add_model_changes(schedule)
     setup = replace(schedule.setup, uses_disk_images=options.disk_images, planted_bug=options.planted_bug)
     if options.dense:
         setup = add_dense_batches(setup)
@@ -77,6 +85,7 @@ def main() -> None:
     parser.add_argument("--dense", action="store_true", help="dense batches, whose payloads expire")
     parser.add_argument("--dithered", action="store_true", help="the same at one bit, sent at planned times")
     parser.add_argument("--cohorts", action="store_true", help="24 farms, most of them on standby")
+    parser.add_argument("--models", action="store_true", help="add, promote and retire models meanwhile")
     parser.add_argument("--planted-bug", choices=[*PLANTED_BUGS, *CORE_BUGS], default="")
     parser.add_argument("--output-directory", type=Path, help="default: a new temporary directory")
     parser.add_argument("--keep", action="store_true", help="keep the files of passed schedules too")

@@ -69,6 +69,7 @@ class Setup(msgspec.Struct, frozen=True):
     uses_proxies: bool = True
     uses_disk_images: bool = False
     planted_bug: str = ""
+    changes_models: bool = False  # An operator adds, promotes and retires models throughout the faults.
     # Unless 0, a batch with larger sums is staged.
     max_inline_sums_bytes: int = 0
 
@@ -237,6 +238,10 @@ async def record_outcomes(operator: OperatorClient, history: History) -> None:
     for version in {0} | {outcome.version for outcome in outcomes}:
         if version >= history.oldest_version:
             history.models[version] = (await operator.fetch_model(version))[1].tobytes()
+    for model_id, model in list(history.added_models.items()):
+        parts = (part for outcome in outcomes for part in outcome.models if part.model_id == model_id)
+        for version in {0} | {part.version for part in parts}:
+            model.versions[version] = (await operator.fetch_model(version, model.name))[1].tobytes()
     history.rounds = outcomes + [outcome for outcome in history.rounds if outcome not in outcomes]
 
 

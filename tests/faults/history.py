@@ -36,6 +36,17 @@ class Exchange(msgspec.Struct, array_like=True, gc=False):
     received_at_s: float = float("inf")
 
 
+class ModelPart(msgspec.Struct):
+    """One model's part in a round. `phase` is None if it had none."""
+
+    model_id: int
+    phase: RoundPhase | None
+    version: int
+    quorum: int
+    update_count: int
+    source_version: int | None = None
+
+
 class RoundOutcome(msgspec.Struct):
     """A round as the operator's API lists it."""
 
@@ -48,6 +59,23 @@ class RoundOutcome(msgspec.Struct):
     farm_count: int = 0
     assigned_count: int = 0
     kind: RoundKind = RoundKind.TRAINING
+    models: list[ModelPart] = []  # Empty until a model is added.
+
+
+class AddedModel(msgspec.Struct):
+    name: str
+    layout: ModelLayout
+    quorum: int
+    versions: dict[int, bytes] = {}  # Like `History.models`.
+
+
+class ModelLimit(msgspec.Struct):
+    """In each round after `round_id`, and until `end_s`, only `farm_ids` get jobs of the model."""
+
+    model_id: int
+    farm_ids: list[str]  # Empty for a retired model.
+    round_id: int  # Which the operator's call returned.
+    end_s: float = float("inf")
 
 
 class Exclusion(msgspec.Struct):
@@ -108,6 +136,7 @@ class ToldJob(NamedTuple):
     round_id: int
     check_in: CheckIn
     decision: Decision
+    model_id: int = 0
 
 
 class DeviceJob(NamedTuple):
@@ -180,6 +209,13 @@ class History(msgspec.Struct):
     oldest_version: int = 0  # Earlier ones may have been pruned.
     exclusions: list[Exclusion] = []
     restored_at_s: list[float] = []  # When all disks were replaced by a backup.
+    added_models: dict[int, AddedModel] = {}  # By model id. The fields above describe model 0.
+    model_limits: list[ModelLimit] = []
+    # By round and model, from the watches: the version that the round trains.
+    base_versions: dict[int, dict[int, int]] = {}
+
+    def get_layout(self, model_id: int) -> ModelLayout:
+        return self.added_models[model_id].layout if model_id else self.layout
 
     @contextlib.contextmanager
     def exclude_farm(self, farm_id: str | None) -> Iterator[None]:

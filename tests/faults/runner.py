@@ -22,6 +22,7 @@ from tests.faults.kinds import CLUSTER_KINDS, FAULT_KINDS, MEMBER_KINDS
 from tests.faults.kinds.fault import Fault
 from tests.faults.schedules import Schedule
 from tests.faults.triggers import wait_for_trigger
+from tests.faults.workload.model_changes import ModelOperator
 
 # A stage that takes longer has stalled. This is no performance limit: CI shares two cores.
 STAGE_TIMEOUT_S = 120.0
@@ -63,7 +64,12 @@ async def run_schedule(schedule: Schedule, directory: Path) -> Result:
         harness.fleet.context.start_task(record_client_lags(lags_s))
         try:
             await run_stage(harness, "start", publish_first_round(harness, schedule.setup.device_transports))
+            model_operator = ModelOperator(harness, schedule.setup.seed)
+            if schedule.setup.changes_models:
+                await run_stage(harness, "add a model", model_operator.start())
             await _inject_faults(harness, schedule)
+            if schedule.setup.changes_models:
+                await run_stage(harness, "finish the model changes", model_operator.stop())
             healed_at_s = time.monotonic()
             harness.opens_rounds_early = not schedule.recovers_without_operator
             await run_stage(harness, "publish after healing", harness.wait_for_new_versions())
@@ -109,6 +115,12 @@ async def run_stage(harness: Harness, name: str, stage: Awaitable, timeout_s: fl
 
 def count_outcomes(history: History) -> Counter:
     counts = Counter(f"rounds.{outcome.phase}" for outcome in history.rounds if outcome.round_id)
+    counts.update(
+        f"added_models.{part.phase}"
+        for outcome in history.rounds
+        for part in outcome.models[1:]
+        if part.phase
+    )
     counts["rollbacks.confirmed"] = len(history.confirmed_rollbacks)
     counts["requests.revoked"] = len(history.revoked_exchanges)
     for exchange in history.exchanges:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from joulefed.protocol.outcomes import PolicyName
 from tests.faults.harness import Setup
 from tests.faults.kinds import CLUSTER_KINDS, ETCD_KINDS, GATEWAY_KINDS, MEMBER_KINDS, REPLICATED_KINDS
+from tests.faults.kinds.restores import FAULT_KINDS as RESTORES
 from tests.faults.triggers import Trigger
 from tests.faults.workload.fleet import FleetShape
 
@@ -36,6 +37,7 @@ class Schedule(msgspec.Struct, frozen=True):
 QUICK_SETUP = Setup(deadline_s=3000.0, fleet=FleetShape(sensor_count=160, farm_count=5))
 SINGLE_UPDATE_SUMS_BYTES = 4096  # As `max_inline_sums_bytes`, it mixes staged and inline batches.
 
+RESTORE_KINDS = {function.__name__ for function in RESTORES}
 _COMMON_TRIGGERS = [trigger for trigger in Trigger if trigger is not Trigger.BATCH_WRITTEN]
 _ROUND_TRIGGERS = (Trigger.ANNOUNCED, Trigger.WAKE_STORM, Trigger.UPLOAD_PEAK)
 _STAGING_KINDS = (
@@ -85,6 +87,17 @@ def add_cohorts(setup: Setup) -> Setup:
         declares_sensors=True,
     )
     return replace(setup, policy=PolicyName.INCREMENTAL, quorum=12, min_cohort_size=4, fleet=fleet)
+
+
+def add_model_changes(schedule: Schedule) -> Schedule:
+    """Up to three models share the fleet, and change throughout the faults.
+
+    The history has no place for an added model that a restore loses, so a restart replaces each restore.
+    """
+    steps = [
+        replace(step, kind="cut_all_power") if step.kind in RESTORE_KINDS else step for step in schedule.steps
+    ]
+    return replace(schedule, setup=replace(schedule.setup, changes_models=True), steps=steps)
 
 
 def create_schedule(seed: int, chosen_kinds: list[str] | None = None, replica_count: int = 3) -> Schedule:

@@ -48,6 +48,14 @@ SCHEDULES = {
         add_cohorts(add_dithering(QUICK_SETUP)),
         [Step("kill_replica", Trigger.WAKE_STORM, 0.5), Step("cut_power", Trigger.SEGMENT_WRITTEN, 0.5)],
     ),
+    "several_models": (
+        replace(QUICK_SETUP, changes_models=True),
+        [
+            Step("kill_replica", Trigger.UPLOAD_PEAK, 0.5),
+            Step("pause_replica_for_a_round", Trigger.RECORD_WRITTEN),
+            Step("cut_all_power", Trigger.UPLOAD_PEAK, 0.5),
+        ],
+    ),
     "empty_disk": (
         replace(QUICK_SETUP, partition_count=1),
         [Step("leave_majority_with_empty_disk", Trigger.UPLOAD_PEAK, 0.0)],
@@ -103,6 +111,8 @@ def test_promises_hold_and_rounds_resume(name, tmp_path):
     if schedule.setup.fleet.declares_sensors:
         assert result.counts["rounds.with_cohort"] > 0 and result.counts["replies.with_batch_gap"] > 0
         assert result.counts["batches.script_1_bits"] > 0 and result.counts["fetches.dithered"] > 0
+    if schedule.setup.changes_models:
+        assert result.counts["added_models.published"] >= 2 and result.counts["model_commands.retire"] > 0
     if schedule.setup.max_inline_sums_bytes:
         assert result.counts["batches.committed_staged"] > 0
         assert result.counts["plans.compressed"] > 0

@@ -11,7 +11,9 @@ from joulefed.protocol.messages import (
     Connect,
     Declare,
     GatewayProfile,
+    ModelDeclaration,
     Rejected,
+    RoundChanged,
     RoundStatus,
     WatchRound,
 )
@@ -21,6 +23,7 @@ from joulefed.protocol.settings import ModelLayout
 
 class ScriptedGateway:
     protocol_version = PROTOCOL_VERSION
+    model_declarations: tuple[ModelDeclaration, ...] = ()
 
     def __init__(self, client, layout: ModelLayout) -> None:
         self.client = client
@@ -33,7 +36,13 @@ class ScriptedGateway:
         """Like the daemon, connect again if a delayed copy of `Connect` has outdated the number."""
         while True:
             connected = await self.client.send_request(Connect(self.layout, self.protocol_version))
-            declaration = Declare(connected.connection_number, 1, profile, LabelPolicy.RANDOMIZED)
+            declaration = Declare(
+                connected.connection_number,
+                1,
+                profile,
+                LabelPolicy.RANDOMIZED,
+                models=self.model_declarations,
+            )
             try:
                 reply = await self.client.send_request(declaration)
             except RequestRejectedError as error:
@@ -52,8 +61,11 @@ class ScriptedGateway:
                     version, revision, timeout_s or MAX_WATCH_TIMEOUT_S, self.protocol_version, not timeout_s
                 )
             )
-            self.precision_bits = reply.precision_bits
+            self.record_terms(reply)
             self.record_status(reply.status)
+
+    def record_terms(self, reply: RoundChanged) -> None:
+        self.precision_bits = reply.precision_bits
 
     def record_status(self, status: RoundStatus) -> None:
         self.status = status

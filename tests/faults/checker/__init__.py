@@ -35,6 +35,7 @@ from tests.faults.checker.forward import (
 from tests.faults.checker.hand_overs import check_deliveries, check_hand_overs, check_openings
 from tests.faults.checker.labels import check_labels
 from tests.faults.checker.liveness import check_liveness
+from tests.faults.checker.models import check_model_jobs, check_model_outcomes, select_model
 from tests.faults.checker.saved import check_majority_sync, check_receipts, check_versions
 from tests.faults.checker.shares import check_farm_counts, check_job_shares
 from tests.faults.checker.standbys import check_standbys
@@ -59,12 +60,8 @@ _CHECKS = (
     check_cell_allowances,
     check_majority_sync,
     check_receipts,
-    check_versions,
-    check_version_order,
-    check_fetched_blocks,
     check_round_statuses,
     check_rollbacks,
-    check_quorums,
     check_duplicates,
     check_acceptances,
     check_refusals,
@@ -85,12 +82,19 @@ _CHECKS = (
     check_quarantines,
     check_quarantined_offers,
     check_pauses,
+    check_model_outcomes,
+    check_model_jobs,
 )
+_PER_MODEL_CHECKS = (check_versions, check_version_order, check_fetched_blocks, check_quorums)
 
 
 def check_history(history: History) -> list[Violation]:
     evidence = Evidence(history)
-    return [violation for check in _CHECKS for violation in check(evidence)]
+    violations = [violation for check in _CHECKS for violation in check(evidence)]
+    for model_id in (0, *history.added_models):
+        selected = Evidence(select_model(history, model_id)) if history.added_models else evidence
+        violations += (violation for check in _PER_MODEL_CHECKS for violation in check(selected))
+    return violations
 
 
 def find_violated_rules(encoded_history: bytes) -> set[str]:

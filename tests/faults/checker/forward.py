@@ -58,12 +58,18 @@ def check_round_statuses(evidence: Evidence) -> Iterator[Violation]:
         for status in (*statuses, *evidence.history.rounds)
         if status.phase in (RoundPhase.PUBLISHED, RoundPhase.ABANDONED)
     }
+    # These rounds have published other models only.
+    other_round_ids = {
+        item.round_id
+        for item in evidence.history.rounds
+        if item.models and item.models[0].phase != RoundPhase.PUBLISHED
+    }
     previous = (-1, "", -1)
     for outcome in sorted(outcomes):
         round_id, phase, version = outcome
         if round_id == previous[0]:
             yield Violation("forward.two_outcomes", f"one round ended as {previous} and as {outcome}")
-        elif version < previous[2] + (phase == RoundPhase.PUBLISHED):
+        elif version < previous[2] + (phase == RoundPhase.PUBLISHED and round_id not in other_round_ids):
             yield Violation("forward.reused_version", f"round {outcome} follows round {previous}")
         previous = outcome
     if evidence.rounds:

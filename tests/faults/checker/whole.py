@@ -102,7 +102,7 @@ def _is_valid(batch: Batch, history: History) -> bool:
     """Whether clipped updates of distinct sensors can have the sums of `batch`. NaN fails each bound."""
     settings = history.settings
     weights = [member.weight for member in batch.members]
-    norm = np.linalg.norm(decode_batch(batch, history.layout)[2].astype(float))
+    norm = np.linalg.norm(decode_batch(batch, history.get_layout(batch.model_id))[2].astype(float))
     return bool(
         len({member.sensor_id for member in batch.members}) == len(weights)
         and all(0 < weight <= settings.max_weight for weight in weights)
@@ -133,6 +133,8 @@ def _is_justified(evidence: Evidence, attempt: Exchange, refusal: Refusal, open_
                 or job.exchange.received_at_s > attempt.sent_at_s
                 or job.decision.gateway_id != attempt.gateway_id
             )
+        case RefusalReason.STALE_MODEL if batch.model_id:
+            return evidence.history.base_versions[batch.round_id][batch.model_id] != batch.base_version
         case RefusalReason.STALE_MODEL:
             job = job or next(iter(evidence.offers[refusal.sensor_id].get(batch.round_id, ())), None)
             return job is None or job.exchange.reply.status.version != batch.base_version

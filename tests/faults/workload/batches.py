@@ -21,7 +21,8 @@ class BatchFactory:
     ) -> None:
         self._dense_fraction = dense_fraction
         self._precision_bits = precision_bits
-        self._layout = layout
+        self.layouts = {0: layout}  # By model id.
+        self.job_models: dict[tuple[int, str], int] = {}  # By round and sensor, unless it is model 0.
         self._generator = np.random.default_rng(seed)
         self._serials = itertools.count()
 
@@ -42,13 +43,15 @@ class BatchFactory:
         marker = batch.sums[:8]
         if self._precision_bits == 32 or marker[4] % 4 == 0:
             return batch
-        if self._precision_bits == 1 and self._dense_fraction == 1:
+        if self._precision_bits == 1 and self._dense_fraction == 1 and batch.model_id == 0:
             return encode_dithered_batch(batch, marker)
-        return encode_rounded_batch(batch, self._layout, max(self._precision_bits, 4), marker)
+        return encode_rounded_batch(batch, self.layouts[batch.model_id], max(self._precision_bits, 4), marker)
 
     def _create_float32_batch(
         self, round_id: int, base_version: int, sensor_ids: Sequence[str], weight: float | None = None
     ) -> Batch:
+        model_id = self.job_models.get((round_id, sensor_ids[0]), 0)
+        layout = self.layouts[model_id]
         members = [
             Member(sensor_id, weight or self._generator.uniform(2.0, 50.0)) for sensor_id in sensor_ids
         ]
@@ -56,11 +59,11 @@ class BatchFactory:
         weights: dict[int, float] = {}
         is_dense = self._dense_fraction and self._generator.random() < self._dense_fraction
         for member in members:
-            own_blocks = self._generator.integers(self._layout.block_count, size=_OWN_BLOCK_COUNT)
-            if is_dense:
-                own_blocks = np.arange(self._layout.block_count)
+            own_blocks = self._generator.integers(layout.block_count, size=_OWN_BLOCK_COUNT)
+            if is_dense or model_id:
+                own_blocks = np.arange(layout.block_count)
             for block in {0, *own_blocks.tolist()}:
-                update = self._generator.uniform(-_UPDATE_SCALE, _UPDATE_SCALE, self._layout.block_size)
+                update = self._generator.uniform(-_UPDATE_SCALE, _UPDATE_SCALE, layout.block_size)
                 sums[block] = sums.get(block, 0.0) + member.weight * update
                 weights[block] = weights.get(block, 0.0) + member.weight
         blocks = sorted(sums)
@@ -72,6 +75,7 @@ class BatchFactory:
             blocks=np.array(blocks, "<u4").tobytes(),
             weights=np.array([weights[block] for block in blocks], "<f8").tobytes(),
             sums=marker + np.array([sums[block] for block in blocks], "<f4").tobytes()[len(marker) :],
+            model_id=model_id,
         )
 
 

@@ -20,17 +20,20 @@ from joulefed.protocol.messages import (
     Decision,
     Decisions,
     Declare,
+    FetchCatalog,
     FetchModel,
     GatewayProfile,
     ModelBlocks,
+    ModelDeclaration,
     Refused,
     Rejected,
     Reply,
     Request,
+    RoundChanged,
     RoundStatus,
     WatchRound,
 )
-from joulefed.protocol.outcomes import DecisionReason, ErrorCode, Mode, RoundPhase
+from joulefed.protocol.outcomes import DecisionReason, ErrorCode, LabelPolicy, Mode, RoundPhase
 from joulefed.protocol.settings import ModelLayout
 from tests.faults.history import History, ToldJob
 from tests.faults.workload.batches import BatchFactory
@@ -132,7 +135,11 @@ class WorkloadGateway(ScriptedGateway):
             self._block_gaps = (0,) * context.layout.block_count
         self._version_ids = [0]  # Of the versions whose `_block_gaps` were fetched.
         self.version = self._round_id = 0
-        self._finished_sensors: dict[tuple[int, int], list[str]] = defaultdict(list)
+        self._runs_added_models = takes_offers
+        self._catalog_revision = 0
+        self._added_versions: dict[int, int] = defaultdict(int)  # By model id: the highest seen.
+        self._added_version_ids: dict[int, list[int]] = defaultdict(lambda: [0])
+        self._finished_sensors: dict[tuple[int, int, int], list[str]] = defaultdict(list)
         self._has_work = asyncio.Event()
         self._registration_lock, self._crash_lock = asyncio.Lock(), asyncio.Lock()
 
@@ -189,6 +196,42 @@ class WorkloadGateway(ScriptedGateway):
         with self.client.keep_suspended():
             yield
         self._access_gateway, substitute._sensors = self, own_sensors
+
+    def record_terms(self, reply: RoundChanged) -> None:
+        super().record_terms(reply)
+        added = [terms for terms in reply.models if terms.model_id]
+        if added and reply.status.phase == RoundPhase.OPEN:
+            versions = self.context.history.base_versions.setdefault(reply.status.round_id, {})
+            versions |= {terms.model_id: terms.version for terms in added}
+        if not added or not self._runs_added_models:
+            return
+        if reply.catalog_revision > self._catalog_revision:
+            self._catalog_revision = reply.catalog_revision
+            self.context.start_task(self._declare_models())
+        for terms in added:
+            if terms.version > self._added_versions[terms.model_id]:
+                self._added_versions[terms.model_id] = terms.version
+                self.context.start_task(self._fetch_added_model(terms.model_id, terms.version))
+
+    async def _declare_models(self) -> None:
+        """Declare even the models whose trial omits this farm, which must get no job for them."""
+        async with self._registration_lock:
+            catalog = await self.client.send_request(FetchCatalog(self._catalog_revision))
+            added = [entry for entry in catalog.models if entry.model_id]
+            self.context.batches.layouts |= {entry.model_id: entry.layout for entry in added}
+            self.model_declarations = tuple(
+                ModelDeclaration(entry.model_id, LabelPolicy.RANDOMIZED) for entry in added
+            )
+            previous = self._declaration
+            self._declaration = replace(
+                previous, sequence=previous.sequence + 1, models=self.model_declarations
+            )
+            await self.client.send_request(self._declaration)
+
+    async def _fetch_added_model(self, model_id: int, min_version: int) -> None:
+        base_ids = self._added_version_ids[model_id]
+        request = FetchModel(min_version, base_id=self.context.generator.choice(base_ids), model_id=model_id)
+        base_ids.append((await self.client.send_request(request)).version_id)
 
     def record_status(self, status: RoundStatus) -> None:
         if self.status is None:
@@ -250,11 +293,12 @@ class WorkloadGateway(ScriptedGateway):
                     self.queue_update(batch.round_id, batch.base_version, member.sensor_id)
 
     def queue_update(self, round_id: int, version: int, sensor_id: str) -> None:
+        model_id = self.context.batches.job_models.get((round_id, sensor_id), 0)
         if self.declares_sensors:
             blocks = np.arange(self._count_slice_blocks(), dtype="<u4").tobytes()
-            self.relay.record_update(round_id, version, sensor_id, blocks)
+            self.relay.record_update(round_id, version, sensor_id, blocks, model_id)
         else:
-            self._finished_sensors[round_id, version].append(sensor_id)
+            self._finished_sensors[round_id, version, model_id].append(sensor_id)
             self._has_work.set()
 
     async def pace_requests(self, has_work: asyncio.Event) -> AsyncIterator[set[asyncio.Task]]:
@@ -274,7 +318,7 @@ class WorkloadGateway(ScriptedGateway):
     async def _flush_updates(self) -> None:
         async for requests in self.pace_requests(self._has_work):
             while self._finished_sensors:
-                (round_id, version), sensor_ids = self._finished_sensors.popitem()
+                (round_id, version, _), sensor_ids = self._finished_sensors.popitem()
                 requests.add(self.context.start_task(self.upload_updates(round_id, version, sensor_ids)))
 
     async def _run_sensor(self, sensor: ScriptedSensor, opening_after_s: float) -> None:
@@ -283,19 +327,24 @@ class WorkloadGateway(ScriptedGateway):
             max(opening_after_s + context.generator.uniform(-_EARLY_WAKE_S, self.wake_window_s), 0.0)
         )
         sensor.wake_up(context.clock.get_time())
-        decision, status = await self._poll_for_decision(sensor)
+        decision, status, model_id = await self._poll_for_decision(sensor)
         if decision.mode != Mode.SIT_OUT and status.round_id > sensor.last_job_round_id:
             await context.clock.sleep(sensor.run_job(status.round_id, decision))
             gateway = context.gateways[decision.gateway_id]
             is_lost = context.drops_updates or context.generator.random() < _DROPOUT_PROBABILITY
+            version = status.version
+            if model_id:
+                context.batches.job_models[status.round_id, sensor.sensor_id] = model_id
+                version = context.history.base_versions.get(status.round_id, {}).get(model_id)
+                is_lost |= version is None  # No watch has delivered the round.
             if decision.mode == Mode.OFFLOAD:
                 gateway.relay.record_upload(status.round_id, sensor.sensor_id, is_lost)
             if not is_lost:
-                gateway.queue_update(status.round_id, status.version, sensor.sensor_id)
+                gateway.queue_update(status.round_id, version, sensor.sensor_id)
         sensor.is_awake = False
 
-    async def _poll_for_decision(self, sensor: ScriptedSensor) -> tuple[Decision, RoundStatus]:
-        """Return a job or a final sit-out, and record every job that a gateway sends to `sensor`."""
+    async def _poll_for_decision(self, sensor: ScriptedSensor) -> tuple[Decision, RoundStatus, int]:
+        """Return a job with its model, or a final sit-out. Record every job that `sensor` is sent."""
         context, generator = self.context, self.context.generator
 
         def choose_gateway() -> WorkloadGateway:
@@ -305,21 +354,25 @@ class WorkloadGateway(ScriptedGateway):
         while True:
             gateway = gateway._access_gateway
             check_in = sensor.create_check_in(context.clock.get_time())
+            relay = gateway.relay
             try:
-                decision, status = await gateway.relay.answer_sensor(sensor)
+                decision, status = await relay.answer_sensor(sensor)
             except UnavailableError:
                 gateway, sensor.is_registered = choose_gateway(), False
                 await context.clock.sleep(_RETRY_DELAY_S)
                 continue
             sensor.is_registered = decision.reason != DecisionReason.UNREGISTERED
             if decision.mode != Mode.SIT_OUT:
-                job = ToldJob(time.monotonic(), gateway.gateway_id, status.round_id, check_in, decision)
+                model_id = relay.get_job_model(sensor.sensor_id)
+                job = ToldJob(
+                    time.monotonic(), gateway.gateway_id, status.round_id, check_in, decision, model_id
+                )
                 context.history.told_jobs.append(job)
                 if generator.random() > _LOST_JOB_REPLY_PROBABILITY:
-                    return decision, status
+                    return decision, status, model_id
                 gateway, sensor.is_registered = choose_gateway(), False
             elif decision.wait_s is None or status.phase != RoundPhase.OPEN:
-                return decision, status
+                return decision, status, 0
             await context.clock.sleep(min(decision.wait_s or 0.0, WAKE_WINDOW_S))
             if decision.reason == DecisionReason.STALE_REPORT:
                 sensor.measure_again(context.clock.get_time())

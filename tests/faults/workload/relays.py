@@ -30,6 +30,7 @@ class DirectRelay:
         self._gateway = gateway
         self._answers: dict[ScriptedSensor, asyncio.Future] = {}
         self._lost_jobs: list[LostJob] = []
+        self._model_ids: dict[str, int] = {}  # Of each sensor's last job. A sibling may run an added model.
         self._has_work = asyncio.Event()
 
     def record_declaration(self, declaration: Declare) -> None:
@@ -41,6 +42,9 @@ class DirectRelay:
     def record_upload(self, round_id: int, sensor_id: str, is_lost: bool) -> None:
         if is_lost:
             self._lost_jobs.append(LostJob(round_id, sensor_id))
+
+    def get_job_model(self, sensor_id: str) -> int:
+        return self._model_ids[sensor_id]
 
     async def answer_sensor(self, sensor: ScriptedSensor) -> tuple[Decision, RoundStatus]:
         answer = self._answers[sensor] = asyncio.get_running_loop().create_future()
@@ -60,6 +64,7 @@ class DirectRelay:
         while not isinstance(reply, Decisions):
             check_ins = [sensor.create_check_in(gateway.context.clock.get_time()) for sensor in answers]
             reply = await gateway.send_check_ins(CheckIns(gateway.version, check_ins, lost_jobs))
+        self._model_ids |= {job.sensor_id: job.model_id for job in reply.job_terms}
         for answer, decision in zip(answers.values(), reply.decisions, strict=True):
             if not answer.cancelled():
                 answer.set_result((decision, reply.status))
@@ -98,9 +103,14 @@ class CoreRelay:
         self._has_changed.set()
         self._may_seal.set()
 
-    def record_update(self, round_id: int, version: int, sensor_id: str, blocks: bytes) -> None:
-        self.core.record_update(round_id, version, sensor_id, blocks)
+    def record_update(
+        self, round_id: int, version: int, sensor_id: str, blocks: bytes, model_id: int
+    ) -> None:
+        self.core.record_update(round_id, version, sensor_id, blocks, model_id)
         self._may_seal.set()
+
+    def get_job_model(self, sensor_id: str) -> int:
+        return self.core.find_job_model(sensor_id) or 0
 
     async def answer_sensor(self, sensor: ScriptedSensor) -> tuple[Decision, RoundStatus]:
         if self.has_crashed:
