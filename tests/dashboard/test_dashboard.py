@@ -21,13 +21,16 @@ from joulefed.client.replicas import mark_lost_majority
 from joulefed.dashboard.losses import track_losses
 from joulefed.dashboard.server import serve_dashboard
 from joulefed.deployment.local import LocalCluster
+from joulefed.deployment.new_model import build_new_model
 from joulefed.errors import InputError
-from joulefed.protocol.operator import FarmStatus, Fleet, GatewayLoad, ReplicaStatus
+from joulefed.protocol.models import Trial
+from joulefed.protocol.operator import FarmStatus, Fleet, GatewayLoad, ModelComparison, ReplicaStatus
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.quality import Outlier, OutlierCause, Quality
 from joulefed.protocol.settings import RoundSettings
 from joulefed.protocol.training import VersionScore
 from tests.support.browser import PHONE_VIEWPORT, check_page_fits_phone
+from tests.support.drifting_trainer import DRIFTING_MODEL
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
 from tests.support.messages import build_check_ins
 
@@ -55,6 +58,7 @@ async def test_page_follows_the_cluster_and_shows_names_as_text(tmp_path, page, 
             await check_large_fleet(page, client, monkeypatch)
             await check_outlier_in_quarantine(page, client, monkeypatch)
             await check_charts_are_legible(page)
+            await check_models(page, client, monkeypatch, tmp_path / "models.png")
             await check_lost_majority(page, client, monkeypatch)
             cluster.kill_replica(next(iter(cluster.replica_configs)))
             await expect(page.locator("#replicas")).to_contain_text("not ready")
@@ -161,6 +165,35 @@ async def check_outlier_in_quarantine(page, client, monkeypatch):
     await expect(page.locator("#farms .bad")).to_have_text(expected)
     await client.quarantine_farm("unconnected", force=True)
     await expect(page.locator("#farms")).to_contain_text("unconnectedin quarantine")
+
+
+async def check_models(page, client, monkeypatch, screenshot_path):
+    await expect(page.locator("#models-panel")).to_be_hidden()
+    comparison = ModelComparison(
+        name="network",
+        serving_name="default",
+        version=3,
+        loss=0.4,
+        loss_change=-0.05,
+        standard_error=0.01,
+        label_count=120,
+        farm_count=2,
+    )
+    monkeypatch.setattr(client, "compare_models", AsyncMock(return_value=[comparison]))
+    trial = Trial(frozenset({HOSTILE_FARM_ID}), 0.1)
+    await client.add_model(build_new_model("network", DRIFTING_MODEL, {"quorum": 2}, trial=trial))
+    await expect(page.locator("#cluster")).to_contain_text("2 models")
+    await expect(page.locator("#models")).to_contain_text(f"networkcandidatedefault{HOSTILE_FARM_ID}, 10%")
+    await expect(page.locator("#models")).to_contain_text("-0.050 ± 0.010 against default, on 120 labels")
+    newest = (await client.list_rounds())[0]
+    (outcome,) = newest.get_outcomes().values()
+    score = replace(newest.validation, loss=0.4)
+    outcomes = (outcome, replace(outcome, model_id=1, name="network", version=3, validation=score))
+    monkeypatch.setattr(client, "list_rounds", AsyncMock(return_value=[replace(newest, models=outcomes)]))
+    await expect(page.locator("#history")).to_contain_text("default: version 1; network: version 3")
+    await page.get_by_role("button", name="network").click()
+    await expect(page.locator("#validation")).to_contain_text("0.4000")
+    await page.screenshot(path=screenshot_path, full_page=True)
 
 
 async def check_charts_are_legible(page):

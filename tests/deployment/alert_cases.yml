@@ -23,6 +23,17 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 200m
         exp_samples: [{labels: "{}", value: 12}]
+  - interval: 1m # Rounds publish one model, and from the 20th minute abandon another.
+    input_series:
+      - {series: joulefed_last_round_deadline_missed, values: 0+0x80}
+      - {series: joulefed_paused, values: 0+0x80}
+      - {series: 'joulefed_per_model_abandoned{name="default"}', values: 0+0x80}
+      - {series: 'joulefed_per_model_abandoned{name="frost"}', values: 0+0x20 1+0x60}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 15m, exp_samples: []}
+      - expr: count by (name) (ALERTS{alertname="JoulefedModelFailing",alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{name="frost"}', value: 1}]
   - interval: 1m # The workers of a replica answer, although its disk or etcd member has failed.
     input_series:
       - {series: 'up{job="joulefed",replica="a",partition="0"}', values: 1+0x20}

@@ -237,6 +237,11 @@ def _collect_sensors(ledger: Ledger, round_id: int, opened_at_s: float) -> Recor
     return rows
 
 
+def _count_needed_updates(summary: RoundSummary) -> int:
+    """A round that publishes some models does not wait for those that it abandons."""
+    return sum(item.quorum for item in summary.get_outcomes().values() if item.phase is summary.phase)
+
+
 def explain_facts(
     facts: RoundFacts, baseline: RoundFacts | None, usual_delay_s: float | None
 ) -> RoundExplanation:
@@ -261,7 +266,9 @@ def explain_facts(
 
     if is_held_back:
         is_on_time = (facts.sensors["phase"] == JobPhase.ACCEPTED) & (facts.sensors["finished_s"] <= due_s)
-        missing_count = min(summary.quorum - is_on_time.sum(), excess.sum(axis=0).clip(0).sum())
+        missing_count = min(
+            _count_needed_updates(summary) - is_on_time.sum(), excess.sum(axis=0).clip(0).sum()
+        )
         excess = _omit_ordinary_losses(facts, excess, is_fault)
         if fault or 2 * (excess * is_fault).sum(axis=0).max() >= max(missing_count, 1):
             excess = excess * is_fault
@@ -278,7 +285,7 @@ def explain_facts(
         descriptions = [fault.description, *descriptions[:1]]
     clauses = ", and ".join(descriptions)
     if is_held_back:
-        is_short = np.sum(facts.sensors["woke_s"] <= due_s) < summary.quorum
+        is_short = np.sum(facts.sensors["woke_s"] <= due_s) < _count_needed_updates(summary)
         default = (
             "too few sensors were heard in time" if is_short else "of a cause that the log does not show"
         )
@@ -329,7 +336,9 @@ def _find_undelivered_updates(facts: RoundFacts, due_s: float) -> Mask:
     rows = facts.sensors
     is_accepted = rows["phase"] == JobPhase.ACCEPTED
     is_finished = rows["finished_s"] <= SLOW_ROUND_RATIO * due_s
-    if np.count_nonzero(is_accepted & is_finished) < MIN_FINISHED_FRACTION * facts.summary.quorum:
+    if np.count_nonzero(is_accepted & is_finished) < MIN_FINISHED_FRACTION * _count_needed_updates(
+        facts.summary
+    ):
         return np.zeros(len(rows), bool)
     has_update = is_accepted | (rows["phase"] == JobPhase.RUNNING)
     is_late: Mask = rows["arrived_s"] > SLOW_ROUND_RATIO * due_s + MIN_BACKHAUL_DELAY_S

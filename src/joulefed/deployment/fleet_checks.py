@@ -19,9 +19,11 @@ from joulefed.deployment.findings import Finding, Severity
 from joulefed.deployment.gateway_checks import LABEL_FAULTS
 from joulefed.gateway.certificate import RENEWAL_FIX
 from joulefed.gateway.health import LOW_DISK_BYTES
+from joulefed.gateway.jobs.model_trainers import FAULT_FIXES
 from joulefed.gateway.wall_clock import describe_offset, format_duration
 from joulefed.learning.labels import POLICY_FIXES
 from joulefed.protocol.identity import Role
+from joulefed.protocol.models import DEFAULT_MODEL_NAME
 from joulefed.protocol.operator import Fleet, GatewayLoad
 from joulefed.protocol.ordering import compute_natural_key
 from joulefed.protocol.sensor_energy import DAY_S
@@ -80,7 +82,10 @@ async def check_fleet(client: OperatorClient, config_path: Path) -> list[Finding
     for problem, names in names_by_problem.items():
         listed = ", ".join(names[:MAX_NAME_COUNT]) + ", ..." * (len(names) > MAX_NAME_COUNT)
         findings.append(replace(problem, detail=f"{len(names)} with {problem.detail}: {listed}"))
-    if view.control.model.is_validated:
+    custom_models = [
+        model for model in view.control.active_models.values() if model.specification.is_validated
+    ]
+    if custom_models:
         findings += find_noise_problems([gateway for _, gateway in gateways])
     if version := await _find_version_after_cleanup(client, view):
         fix = f"run `joulefed model prune --before {version}`, and replace older backups"
@@ -88,12 +93,20 @@ async def check_fleet(client: OperatorClient, config_path: Path) -> list[Finding
     if not findings:
         detail = "none is silent, is outdated, expires soon, or reports a fault"
         findings.append(Finding("gateways", Severity.OK, detail))
-    if view.control.model.is_validated:
-        findings.append(check_training(view.round.training, view.round.version, view.control.settings))
+    for model in custom_models:
+        state = view.round.models[model.model_id]
+        finding = check_training(state.training, state.version, model.settings, model.name)
+        findings.append(
+            replace(finding, detail=f"{model.name}: {finding.detail}")
+            if view.control.added_models
+            else finding
+        )
     return findings
 
 
-def check_training(training: TrainingState, newest_version: int, settings: RoundSettings) -> Finding:
+def check_training(
+    training: TrainingState, newest_version: int, settings: RoundSettings, name: str = DEFAULT_MODEL_NAME
+) -> Finding:
     """Warn if a custom model trains on without validation, or far past its best version."""
     build_warning = partial(Finding, "model", Severity.WARNING)
     scored_version = max(training.scores[-1].version if training.scores else 0, training.best_version or 0)
@@ -103,7 +116,8 @@ def check_training(training: TrainingState, newest_version: int, settings: Round
     if training.best_version is None:
         return Finding("model", Severity.OK, "it is still unvalidated")
     if settings.force_rounds and scored_version - training.best_version > settings.rest_after_versions:
-        fix = "run `joulefed settings force_rounds=false`"
+        option = "" if name == DEFAULT_MODEL_NAME else f" --name {name}"
+        fix = f"run `joulefed settings force_rounds=false{option}`"
         return build_warning(f"no version after {training.best_version} has been better", fix)
     return Finding("model", Severity.OK, f"version {training.best_version} is the best validated one")
 
@@ -171,6 +185,9 @@ def find_gateway_problems(gateway: GatewayLoad, is_restored: bool = False) -> It
         yield build_warning(f"under {LOW_DISK_BYTES // 2**20} MiB of free disk", fix)
     if gateway.broker_fault:
         yield build_warning("an MQTT fault", "run `joulefed doctor` there")
+    for model in gateway.models:
+        if model.fault:
+            yield build_warning(f"no jobs of model {model.name!r} ({model.fault})", FAULT_FIXES[model.fault])
     if gateway.is_clipping:
         fix = "raise round.clip_norm, or lower the learning rate; `joulefed doctor` there names the tensor"
         yield build_warning("heavily clipped updates", fix)

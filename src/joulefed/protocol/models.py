@@ -18,6 +18,7 @@ from msgspec import Meta
 from joulefed.protocol.fields import Count, Counter, Name
 from joulefed.protocol.training import MAX_HELD_OUT_COUNT, MAX_VALIDATION_LOSS
 
+MODEL_PROTOCOL_VERSION = 4  # Earlier gateways train only model 0.
 MAX_MODEL_COUNT = 16  # Of unretired models.
 MAX_TRIAL_FARM_COUNT = 100  # Of named farms. The metadata store holds them.
 DEFAULT_MODEL_ID: Final = 0

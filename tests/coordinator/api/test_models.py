@@ -125,6 +125,10 @@ async def test_models_publish_in_one_round_and_one_replaces_the_default(farm, tm
     assert "-0.1 against 'default'" in await farm.run_command("model", "list")
 
     await farm.run_command("model", "promote", "new")
+    await farm.declare_models(replace(READY, fault=ModelFault.JOBS_FAILING))
+    with pytest.raises(InputError, match="'farm/g', train 'default' but cannot run 'new'"):
+        await farm.run_command("model", "retire", "default")
+    await farm.declare_models(READY)
     await farm.run_command("model", "retire", "default")
     assert list((await farm.fetch_terms()).get_models()) == [1]
     assert await farm.publish_round(1) == {"default": 2, "new": 2}
@@ -136,6 +140,7 @@ async def test_models_publish_in_one_round_and_one_replaces_the_default(farm, tm
         ("abandoned", 0),
     ]
     assert (await farm.run_command("rounds")).count(" new ") == 3
+    assert "Model 'new': abandoned (too_few_eligible)" in await farm.run_command("rounds", "--round", 1)
     metrics = (await farm.operator.call_endpoint(endpoints.METRICS, Parameters())).decode()
     assert 'joulefed_per_model_version{name="new"} 2.0' in metrics
 
@@ -182,6 +187,9 @@ async def test_backup_keeps_pruned_versions_and_a_restore_renumbers_every_model(
     await farm.run_command("model", "prune", "--before", 2, "--name", "frost")
     with pytest.raises(InputError, match="pruned"):
         await farm.operator.fetch_model(1, "frost")
+    await farm.add_model("deleted")
+    await farm.run_command("model", "retire", "deleted")
+    await farm.run_command("model", "prune", "--before", 1, "--name", "deleted")
     await farm.add_model("late")  # No round has recorded it.
     await write_backup(farm.operator, tmp_path / "backup")
     expected = {

@@ -18,5 +18,6 @@ def run_command(
     """Copy the running cluster's settings, round records and model versions."""
     entry = call_cluster(config_path, lambda client: write_backup(client, directory)).round
     round_id, version = entry.record.round_id, entry.version
-    message = f"{directory} holds the history up to round {round_id} and version {version}."
+    content = f"of {len(entry.models)} models" if entry.added_models else f"and version {version}"
+    message = f"{directory} holds the history up to round {round_id} {content}."
     print_outcome({"directory": directory, "round_id": round_id, "model_version": version}, as_json, message)

@@ -147,14 +147,26 @@ def sample_models(models: Sequence[ModelStatus], last_outcomes: Iterable[ModelOu
     """Return a series for each of the unretired `models`, by the label `name`."""
     abandoned_names = {outcome.name for outcome in last_outcomes if outcome.phase is RoundPhase.ABANDONED}
     gauges: list[tuple[str, str, Callable[[ModelStatus], float | None]]] = [
-        ("version", "Newest version of the model.", lambda model: model.version),
-        ("serving", "1 if the model serves a forecast.", lambda model: model.role is ModelRole.SERVING),
-        ("resting", "1 if the model waits for new labels.", lambda model: model.training.is_resting),
-        ("round_quorum", "Its quorum in the newest round, or 0.", lambda model: model.quorum),
-        ("round_updates", "Its updates in the newest round.", lambda model: model.update_count),
-        ("abandoned", "1 if the last ended round abandoned it.", lambda model: model.name in abandoned_names),
+        ("per_model_version", "Newest version of the model.", lambda model: model.version),
         (
-            "validation_loss",
+            "per_model_serving",
+            "1 if the model serves a forecast.",
+            lambda model: model.role is ModelRole.SERVING,
+        ),
+        (
+            "per_model_resting",
+            "1 if the model waits for new labels.",
+            lambda model: model.training.is_resting,
+        ),
+        ("per_model_round_quorum", "Its quorum in the newest round, or 0.", lambda model: model.quorum),
+        ("per_model_round_updates", "Its updates in the newest round.", lambda model: model.update_count),
+        (
+            "per_model_abandoned",
+            "1 if the last ended round abandoned it.",
+            lambda model: model.name in abandoned_names,
+        ),
+        (
+            "per_model_validation_loss",
             "Loss of its newest scored version on held-out labels.",
             lambda model: model.training.scores[-1].loss if model.training.scores else None,
         ),
@@ -163,7 +175,7 @@ def sample_models(models: Sequence[ModelStatus], last_outcomes: Iterable[ModelOu
     for name, documentation, get_value in gauges:
         values = {model.name: get_value(model) for model in models}
         known_values = {key: value for key, value in values.items() if value is not None}
-        samples.append((f"per_model_{name}", documentation, known_values))
+        samples.append((name, documentation, known_values))
     return samples
 
 

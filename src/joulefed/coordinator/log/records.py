@@ -392,6 +392,16 @@ class View(Stored, frozen=True, kw_only=True):
         """Return the newest round's counts over all partitions: of one model, or else of all."""
         return sum((position.get_counts(model_id) for position in self._list_positions()), Counts())
 
+    def count_missing_updates(self) -> dict[int, int]:
+        """Return how many updates each due model lacks. Every owner calls this whenever a head changes."""
+        missing_counts = {model_id: state.quorum for model_id, state in self.round.models.items()}
+        for position in self._list_positions():
+            missing_counts[DEFAULT_MODEL_ID] -= position.counts.update_count
+            for model_id, counts in (position.added_counts or {}).items():
+                missing_counts[model_id] -= counts.update_count
+                missing_counts[DEFAULT_MODEL_ID] += counts.update_count
+        return {model_id: max(missing_counts[model_id], 0) for model_id in self.round.due_models}
+
     def get_update_segments(self, model_id: int | None = None) -> list[BlobRef]:
         """Return the newest round's last segment with updates, of each partition with any of the model."""
         return [

@@ -106,13 +106,14 @@ async def _store_numbered_round(
     )
     source_versions = {}
     for model_id, state in entry.models.items():
+        blob = state.blob
         if not view.control.models[model_id].is_deleted:
             model = replace(
                 await read_model(blobs.read_blob, state.blob), round_id=round_id, version=round_id
             )
             blob = await blobs.write_to_majority(BlobKind.MODEL, round_id, encode_stored(model))
-            entry = entry.replace_models(replace(state, version=round_id, blob=blob))
             source_versions[model_id] = state.version
+        entry = entry.replace_models(replace(state, version=round_id, blob=blob))
     summary = summarize_republication(entry, view.control, RoundKind.RESTORE, source_versions)
     record = await build_record(blobs.read_blob, entry, summary)
     record = replace(record, label_key_ids=backup.label_key_ids, gateway_serials=backup.gateway_serials)

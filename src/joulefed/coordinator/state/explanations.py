@@ -143,6 +143,7 @@ def find_round_warning(view: View, now_s: float) -> str | None:
     wake_end_s = min(window_s + REPORT_DELAY_S, MAX_WAKE_FRACTION * deadline_s)
     if entry.phase is not RoundPhase.OPEN or elapsed_s < max(wake_end_s, MIN_WARNING_FRACTION * deadline_s):
         return None
+    quorum = min(state.quorum for state in entry.due_models.values())  # One model suffices to publish.
     if not counts.check_in_count:
         return "No sensor has checked in."
     is_forecast_current = all(forecast.round_id == entry.round_id for forecast in forecasts)
@@ -152,17 +153,17 @@ def find_round_warning(view: View, now_s: float) -> str | None:
             max(forecast.reachable_count, forecast.lossless_count, forecast.tallied_counts[1])
             for forecast in forecasts
         )
-        if counts.update_count <= reachable_count < entry.total_quorum:
+        if counts.update_count <= reachable_count < quorum:
             # It is no bound: it omits gateways that seem to be down, and it lags behind `counts`.
             expected = "1 update is" if round(reachable_count) == 1 else f"{reachable_count:,.0f} updates are"
             return (
                 f"About {expected} expected unless more gateways or sensors report, "
-                f"and the quorum is {entry.total_quorum:,}."
+                f"and the quorum is {quorum:,}."
             )
         # Each commit renews the forecast, which allows for the jobs that are yet to be assigned.
         is_forecast_current = now_s - max(forecast.created_at_s for forecast in forecasts) < wake_end_s
     is_assignment_overdue = elapsed_s > ASSIGNMENT_WARNING_FRACTION * deadline_s and not is_forecast_current
-    if is_assignment_overdue and counts.assigned_count < entry.total_quorum:
+    if is_assignment_overdue and counts.assigned_count < quorum:
         assigned = "1 job is" if counts.assigned_count == 1 else f"{counts.assigned_count:,} jobs are"
-        return f"Only {assigned} assigned, and the quorum is {entry.total_quorum:,}."
+        return f"Only {assigned} assigned, and the quorum is {quorum:,}."
     return None

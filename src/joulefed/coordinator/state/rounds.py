@@ -93,17 +93,20 @@ def is_closing_due(view: View, now_s: float) -> bool:
 
 def is_complete(view: View) -> bool:
     """Return whether waiting can publish no further model. One that was retired meanwhile gets no job."""
-    if all(has_quorum(view, key) for key in view.round.due_models if key in view.control.active_models):
+    missing_counts = view.count_missing_updates()
+    if not any(missing_counts.get(model_id) for model_id in view.control.active_models):
         return True
+    if all(missing_counts.values()):
+        return False
     models = view.round.build_spec().list_models()
-    update_counts = [view.sum_counts(model.model_id).update_count for model in models]
+    update_counts = [model.quorum - missing_counts[model.model_id] for model in models]
     return is_round_complete(
         view.round.round_id, models, update_counts, [head.forecast for head in view.heads]
     )
 
 
 def has_quorum(view: View, model_id: int = DEFAULT_MODEL_ID) -> bool:
-    return view.sum_counts(model_id).update_count >= view.round.models[model_id].quorum
+    return view.count_missing_updates()[model_id] == 0
 
 
 def count_farms(view: View) -> int:

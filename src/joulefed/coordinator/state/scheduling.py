@@ -111,9 +111,7 @@ def count_missing_updates(view: View) -> float:
     """Return one partition's share of the updates that the quorum lacks; infinity if no round is open."""
     if view.round.phase is not RoundPhase.OPEN:
         return math.inf
-    states = view.round.due_models.values()
-    missing_counts = (max(state.quorum - view.sum_counts(state.model_id).update_count, 0) for state in states)
-    return sum(missing_counts) / len(view.heads)
+    return sum(view.count_missing_updates().values()) / len(view.heads)
 
 
 def is_commit_urgent(queue: QueueLoad, missing_update_count: float) -> bool:

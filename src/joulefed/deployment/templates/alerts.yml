@@ -29,6 +29,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Every round for 40 minutes was abandoned or late."
+      - alert: JoulefedModelFailing
+        expr: >-
+          max by (name) (joulefed_per_model_abandoned) == 1
+          and on () max(joulefed_last_round_deadline_missed) == 0 and on () max(joulefed_paused) == 0
+        for: 40m
+        labels: {severity: warning}
+        annotations:
+          summary: "For 40 minutes, rounds have published other models but abandoned {{ $labels.name }}."
       - alert: JoulefedFarmsSilent
         expr: sum(joulefed_silent_farms) > 0
         for: 1h

@@ -1,0 +1,84 @@
+"""Each rule fails on a history with two models that breaks it."""
+
+import pytest
+from msgspec.structs import replace
+
+from joulefed.protocol import messages
+from joulefed.protocol.outcomes import Mode, RoundPhase
+from joulefed.protocol.settings import ModelLayout, RoundSettings
+from tests.faults.checker import check_history
+from tests.faults.history import AddedModel, History, ModelLimit, ModelPart, RoundOutcome
+from tests.faults.test_checker import (
+    FETCH,
+    JOB,
+    MARKER,
+    VERSION_1,
+    add_acceptance,
+    add_check_in,
+    add_exchange,
+    create_status,
+)
+from tests.faults.test_offer_rules import OFFER
+
+
+@pytest.fixture
+def history():
+    """Round 1 publishes model 1 from one offload, and abandons model 0."""
+    history = History(RoundSettings(quorum=1, precision_bits=32), ModelLayout(2, 2), 1.0, replica_count=3)
+    declaration = messages.Declare(1, 1, messages.GatewayProfile(1, 1, 1.0))
+    add_exchange(history, declaration, messages.Declared(create_status(0, RoundPhase.PUBLISHED)))
+    add_check_in(history, 1, JOB)
+    change_job(history, model_id=1)
+    add_acceptance(history, model_id=1)
+    add_exchange(history, replace(FETCH, model_id=1), messages.ModelBlocks(1, VERSION_1))
+    parts = [ModelPart(0, RoundPhase.ABANDONED, 0, 1, 0), ModelPart(1, RoundPhase.PUBLISHED, 1, 1, 1)]
+    history.rounds = [
+        RoundOutcome(1, RoundPhase.PUBLISHED, 0, quorum=2, update_count=1, farm_count=1, models=parts),
+        RoundOutcome(0, RoundPhase.PUBLISHED, 0, quorum=0, update_count=0),
+    ]
+    history.models = {0: bytes(16)}
+    history.added_models = {1: AddedModel("frost", ModelLayout(1, 2), 1, {0: bytes(8), 1: VERSION_1})}
+    history.sync_times_s = {"a": {MARKER: 20.5}, "b": {MARKER: 20.5}, "c": {}}
+    return history
+
+
+def change_job(history, **changes):
+    exchange = history.exchanges[1]
+    exchange.reply = replace(exchange.reply, job_terms=(replace(OFFER, **changes),))
+
+
+def change_part(history, model_id, **changes):
+    parts = history.rounds[0].models
+    parts[model_id] = replace(parts[model_id], **changes)
+
+
+BREACHES = [
+    # The job of model 1 has left too little for one of model 0, and taken the gateway's only slot.
+    ("budget.exceeded", lambda history: add_check_in(history, 2, JOB, age_s=40.0)),
+    ("budget.capacity_exceeded", lambda history: add_check_in(history, 1, JOB, sensor_id="other")),
+    ("budget.local_job_of_added_model", lambda history: change_job(history, model_id=1, mode=Mode.LOCAL)),
+    ("saved.wrong_version", lambda history: history.added_models[1].versions.update({0: VERSION_1})),
+    ("forward.wrong_model_version", lambda history: change_part(history, 0, version=1)),
+    (
+        "forward.stale_read",
+        lambda history: add_exchange(history, replace(FETCH, model_id=1), messages.ModelBlocks(0, bytes(8))),
+    ),
+    ("whole.below_quorum", lambda history: change_part(history, 0, phase=RoundPhase.PUBLISHED, version=1)),
+    (
+        "whole.quorum_abandoned",
+        lambda history: change_part(history, 1, phase=RoundPhase.ABANDONED, version=0),
+    ),
+    ("whole.undue_model", lambda history: change_part(history, 1, phase=None, version=0)),
+    ("whole.wrong_model", lambda history: change_job(history, model_id=0)),
+    ("whole.job_outside_trial", lambda history: history.model_limits.append(ModelLimit(1, ["other"], 0))),
+]
+
+
+def test_history_with_two_models_keeps_every_promise(history):
+    assert check_history(history) == []
+
+
+@pytest.mark.parametrize(("rule", "break_history"), BREACHES, ids=[rule for rule, _ in BREACHES])
+def test_breach_is_reported(history, rule, break_history):
+    break_history(history)
+    assert rule in {violation.rule for violation in check_history(history)}
