@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from joulefed.coordinator.state import rounds, scheduling
+from joulefed.coordinator.state import checkpoints, rounds, scheduling
 from joulefed.coordinator.state.scheduling import (
     BURST_COMMIT_COUNT,
     MIN_COMMIT_INTERVAL_S,
@@ -65,8 +65,8 @@ def test_round_ends_before_any_commit_and_its_checkpoint_follows_the_fetches(log
     log.entry = replace(log.entry, phase=RoundPhase.ABANDONED)
     assert choose_action(log, 0.3, queue=QueueLoad(1)) is Action.END_ROUND
     log.partition.ledger.end_round(True)
-    assert choose_action(log, 0.3, refresh_due_at_s=99.0) == Wait(0.3 + scheduling.CHECKPOINT_DELAY_S)
-    log.now_s += scheduling.CHECKPOINT_DELAY_S
+    assert choose_action(log, 0.3, refresh_due_at_s=99.0) == Wait(0.3 + checkpoints.CHECKPOINT_DELAY_S)
+    log.now_s += checkpoints.CHECKPOINT_DELAY_S
     assert choose_action(log, 0.3) is Action.CHECKPOINT
 
 

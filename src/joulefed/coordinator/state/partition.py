@@ -88,6 +88,7 @@ class Partition:
         # Since the last checkpoint.
         self.segment_count = 0
         self.archive_count = 0
+        self.declaration_count = 0  # Of sensors.
         # When this process last refused each outdated gateway. The log holds no refused request.
         self.refused_at_s: dict[Identity, float] = {}
         # While the owner commits a plan: its segment, whose inputs the ledger's trial holds, and its arrays.
@@ -153,6 +154,7 @@ class Partition:
             self.registry.forget_sensors(segment.forgotten_sensors)
             ledger.forget_sensors(np.array(segment.forgotten_sensors))
         if segment.sensors:
+            self.declaration_count += len(segment.sensors)
             ledger.declare_sensors(self.registry.register_sensors(segment.sensors))
         if segment.disputed_sensors:
             ledger.dispute_profiles(np.array(segment.disputed_sensors))
@@ -228,6 +230,7 @@ class Partition:
             self.retained_rounds[checkpoint.round_id] = replace(ended, checkpoint=ref)
         self.segment_count = 0
         self.archive_count = 0
+        self.declaration_count = 0
         self.spec, self.receipts = None, {}
         self.planner.adopt_estimates(checkpoint.decompress_estimates())
 

@@ -8,13 +8,12 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from joulefed.coordinator.log.records import View
+from joulefed.coordinator.state import checkpoints
 from joulefed.coordinator.state.partition import Partition
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.streams import GATHERING_S
 
 MAX_OPENING_WAIT_S = 1.0
-CHECKPOINT_DELAY_S = 20.0  # On the cluster clock; the gateways fetch the new version first.
-MAX_IDLE_SEGMENT_COUNT = 2000
 MAX_CLUSTER_COMMITS_PER_S = 40  # A commit has a fixed CPU cost on every replica (journal/batching.md).
 MIN_COMMIT_INTERVAL_S = 0.02
 BURST_COMMIT_COUNT = 10  # Of the whole cluster.
@@ -25,7 +24,9 @@ POSTPONEMENT_S = 2.0  # On the cluster clock.
 
 class Action(Enum):
     END_ROUND = auto()
+    ARCHIVE_ROUND = auto()
     CHECKPOINT = auto()
+    IDLE_CHECKPOINT = auto()  # Nothing waits for it, so it may fail.
     OPEN_ROUND = auto()
     COMMIT_REQUESTS = auto()
     REFRESH_HEAD = auto()
@@ -50,6 +51,8 @@ class OwnerState(NamedTuple):
     commit_allowed_at_s: float
     refresh_due_at_s: float
     time_scale: float = 1.0
+    exceeds_quota: bool = False
+    checkpoint_allowed_at_s: float = -math.inf
 
 
 class CommitPacer:
@@ -84,10 +87,11 @@ def choose_next_action(state: OwnerState, now_s: float, time_s: float) -> Action
     must_open = is_behind and view.round.phase is RoundPhase.OPEN
     if partition.is_round_active and (is_behind or view.round.has_ended):
         return Action.END_ROUND
-    checkpoint_delay_s = 0.0 if must_open else view.round.written_at_s + CHECKPOINT_DELAY_S - now_s
-    checkpoint_s = _schedule_checkpoint(partition, time_s + checkpoint_delay_s / state.time_scale)
-    if checkpoint_s <= time_s or partition.position.is_split_due(view.control):
+    if partition.position.is_split_due(view.control):
         return Action.CHECKPOINT
+    checkpoint_action, checkpoint_s = _schedule_checkpoint(state, must_open, now_s, time_s)
+    if checkpoint_s <= time_s:
+        return checkpoint_action
     if must_open:
         return Action.OPEN_ROUND
     opening_s = math.inf
@@ -118,10 +122,19 @@ def is_commit_urgent(queue: QueueLoad, missing_update_count: float) -> bool:
     return queue.fills_segment or queue.update_count >= max(missing_update_count, 1)
 
 
-def _schedule_checkpoint(partition: Partition, delay_end_s: float) -> float:
+def _schedule_checkpoint(
+    state: OwnerState, must_open: bool, now_s: float, time_s: float
+) -> tuple[Action, float]:
+    partition = state.partition
     if partition.spec is None:
-        return -math.inf if partition.segment_count >= MAX_IDLE_SEGMENT_COUNT else math.inf
-    return math.inf if partition.is_round_active else delay_end_s
+        due_s = checkpoints.schedule_idle_checkpoint(partition, state.view, state.exceeds_quota, now_s)
+        delay_s = (due_s - now_s) / state.time_scale
+        return Action.IDLE_CHECKPOINT, max(time_s + delay_s, state.checkpoint_allowed_at_s)
+    action = Action.ARCHIVE_ROUND if checkpoints.can_defer_checkpoint(partition) else Action.CHECKPOINT
+    if partition.is_round_active:
+        return action, math.inf
+    due_s = now_s if must_open else state.view.round.written_at_s + checkpoints.CHECKPOINT_DELAY_S
+    return action, time_s + (due_s - now_s) / state.time_scale
 
 
 def _schedule_commit(state: OwnerState, opening_s: float, time_s: float) -> float:

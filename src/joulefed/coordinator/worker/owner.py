@@ -39,7 +39,8 @@ from joulefed.coordinator.worker.queueing import (
     build_overload_reply,
     expand_request,
 )
-from joulefed.coordinator.worker.views import ViewTracker
+from joulefed.coordinator.worker.views import MetadataUnavailableError, ViewTracker
+from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, Decisions, Reply, Retry
@@ -48,6 +49,7 @@ from joulefed.runtime.threads import COMPUTATION_THREAD_COUNT, run_computation
 from joulefed.runtime.timeouts import wait_for_event
 from joulefed.storage.blobs import DiskFullError
 
+CHECKPOINT_RETRY_INTERVAL_S = 120.0
 # The caller routes such a request again.
 RELEASED_REPLY = Retry(RetryCause.NOT_OWNER, 0.1)
 
@@ -81,6 +83,7 @@ class PartitionOwner:
         self._step_started_at_s = math.inf
         self._taken_queued_at_s = math.inf  # Of the oldest request in the commit that is in flight.
         self._missing_update_count = math.inf
+        self._checkpoint_allowed_at_s = -math.inf
         self._restored_key_ids = restored_key_ids
 
     @property
@@ -192,6 +195,8 @@ class PartitionOwner:
             self._pacer.due_at_s,
             self.log.refresh_due_s,
             clock.time_scale,
+            self.log.exceeds_quota,
+            self._checkpoint_allowed_at_s,
         )
         segment = Segment(round_id=position.round_id, previous=position.newest, now_s=now_s)
         match scheduling.choose_next_action(state, now_s, time_s):
@@ -199,8 +204,14 @@ class PartitionOwner:
                 end = await self._find_round_end(view)
                 self.partition.planner.learn_round(end.is_published, end.closed_at_s)
                 await self.log.commit_segment(replace(segment, ended=end), view)
+            case Action.ARCHIVE_ROUND:
+                await self.log.commit_segment(
+                    replace(segment, archive=await self.log.build_archive(view)), view
+                )
             case Action.CHECKPOINT:
                 await self.log.commit_checkpoint(view)
+            case Action.IDLE_CHECKPOINT:
+                await self._try_checkpoint(view)
             case Action.OPEN_ROUND:
                 spec = entry.build_spec()
                 await self.log.commit_segment(replace(segment, round_id=entry.round_id, opened=spec), view)
@@ -212,6 +223,16 @@ class PartitionOwner:
                 self._step_started_at_s = math.inf
                 self._wakeup.clear()
                 await wait_for_event(self._wakeup, until_s - time_s)
+
+    async def _try_checkpoint(self, view: View) -> None:
+        """Replicas that are too slow for a checkpoint may still store segments, so the owner carries on."""
+        try:
+            await self.log.commit_checkpoint(view)
+        except MetadataUnavailableError:
+            raise  # The swap may still land.
+        except UnavailableError as error:
+            structlog.get_logger().warning("checkpoint_deferred", cause=str(error))
+            self._checkpoint_allowed_at_s = time.monotonic() + CHECKPOINT_RETRY_INTERVAL_S
 
     async def _find_round_end(self, view: View) -> RoundEnd:
         """Return the outcome of the partition's round, which may be older than the view's."""
