@@ -2,7 +2,7 @@
 
 Reference sensors, each with its own socket, run rounds against a real cluster at a quorum of a quarter of
 the farm. The gateway's figures include the training of its offloaded jobs. With `--cpu-fraction`, the
-gateway is throttled from the second round on.
+gateway is throttled once the sensors have booted.
 """
 
 import argparse
@@ -10,7 +10,6 @@ import asyncio
 import os
 import random
 import secrets
-import sys
 import tempfile
 import time
 from collections import Counter
@@ -163,7 +162,7 @@ async def measure_phases(operator, gateway, fleet, round_count):
 
 
 async def measure_gateway(options):
-    structlog.configure(logger_factory=structlog.PrintLoggerFactory(sys.stderr))
+    structlog.configure(wrapper_class=structlog.make_filtering_bound_logger("error"))
     settings = RoundSettings(
         quorum=max(options.sensors // 4, 1),
         period_s=options.period,
@@ -196,7 +195,7 @@ async def measure_gateway(options):
                 async for phase in measure_phases(operator, gateway, fleet, options.rounds):
                     report_progress(str(phase))
                     phases.append(phase)
-                    if len(phases) == 2 and options.cpu_fraction < 1:
+                    if len(phases) == 1 and options.cpu_fraction < 1:
                         throttling.enter_context(
                             throttle_processes(gateway.send_signal, options.cpu_fraction)
                         )

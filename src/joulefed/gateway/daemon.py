@@ -17,6 +17,7 @@ from joulefed.gateway.backhaul.round_tracker import ModelView, RoundTracker
 from joulefed.gateway.backhaul.sealing import BatchSealer
 from joulefed.gateway.coap.authentication import ProtectedSite, UnprotectedSite
 from joulefed.gateway.coap.listener import open_listener
+from joulefed.gateway.coap.request_queue import RequestQueue
 from joulefed.gateway.coap.resources import SensorResources
 from joulefed.gateway.config import GatewayConfig, Transport
 from joulefed.gateway.health import HealthMonitor
@@ -114,6 +115,10 @@ class Gateway:
         self.repeat_declaration = declarer.repeat_declaration
         self.is_declared = declarer.is_declared  # Implies `is_listening`.
 
+    def is_short_of_cpu(self) -> bool:
+        """Return whether work that can wait should do so until the round has ended."""
+        return self._service.reports.is_short_of_cpu()
+
     @property
     def farm(self) -> Farm:
         return self._labels.farm
@@ -165,12 +170,17 @@ class Gateway:
 
     async def _open_listeners(self, stack: AsyncExitStack) -> None:
         config = self._config
+        site = self._protected_site
+        queue = RequestQueue(
+            lambda request: self._service.has_job(site.find_claimed_sensor(request)),
+            self._service.reports.record_overload,
+        )
         for transport in dict.fromkeys(config.transports):
-            listener = open_listener(self._protected_site, transport, config.listen_host, config.listen_port)
+            listener = open_listener(site, transport, config.listen_host, config.listen_port, queue)
             self.uris[transport] = await stack.enter_async_context(listener)
             if config.unprotected_port is not None:
                 listener = open_listener(
-                    self._unprotected_site, transport, "127.0.0.1", config.unprotected_port
+                    self._unprotected_site, transport, "127.0.0.1", config.unprotected_port, queue
                 )
                 self.unprotected_uris[transport] = await stack.enter_async_context(listener)
                 logger.warning("listening_without_oscore", uri=self.unprotected_uris[transport])

@@ -9,7 +9,7 @@ from contextlib import closing, suppress
 import pytest
 from aiocoap import CON, Code, Message, error
 
-from joulefed.gateway.coap import deduplication, tcp_server
+from joulefed.gateway.coap import deduplication, request_queue, tcp_server
 from joulefed.gateway.coap.options import MAX_OPTION_BYTES, limit_option_bytes
 from joulefed.protocol.sensor_keys import Algorithm
 from joulefed.protocol.sensor_messages import JobStatus, StatusRequest
@@ -47,7 +47,7 @@ def encode_tcp_request(body):
     ids=["a million options", "one token", "too many unanswered requests"],
 )
 async def test_connection_past_a_limit_is_closed_and_sensors_are_served(farm, data, monkeypatch):
-    monkeypatch.setattr(tcp_server, "MAX_UNANSWERED_COUNT", 100)
+    monkeypatch.setattr(request_queue, "MAX_QUEUED_BYTES", 200 * 1024)
     await farm.start_gateway()
     reader, writer = await open_connection(farm, data)
     with closing(writer):

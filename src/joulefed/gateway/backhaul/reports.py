@@ -27,6 +27,7 @@ class ReportSender:
         self._declarer = declarer
         self._clock = clock
         self._logged_round_id = 0  # Of the last `farm_quarantined`.
+        self._overloaded_round_id = -2  # Of the last `gateway_overloaded`.
         self._was_backhaul_down = False
 
     def answer_check_in(self, check_in: CheckIn) -> Decision:
@@ -34,6 +35,25 @@ class ReportSender:
         self._log_backhaul_state()
         self._rounds.core_changes.notify_waiters()
         return restrict_to_version_1(self._core.answer_check_in(check_in, self._clock.get_time()))
+
+    def record_overload(self, request_interval_s: float) -> None:
+        """`request_interval_s` is in real seconds, and 0 unless the gateway is overloaded."""
+        self._core.overload_interval_s = request_interval_s * self._clock.time_scale
+        is_new = request_interval_s and self._overloaded_round_id != self._rounds.status.round_id
+        if is_new and self._core.is_taking_part(self._clock.get_time()):
+            self._overloaded_round_id = self._rounds.status.round_id
+            logger.warning(
+                "gateway_overloaded",
+                round_id=self._overloaded_round_id,
+                requests_per_s=round(1 / request_interval_s),
+                fix="give the gateway more CPU, or add a gateway to the farm",
+            )
+
+    def is_short_of_cpu(self) -> bool:
+        """Return whether a round is running, and the gateway was overloaded in it or in the one before."""
+        now_s = self._clock.get_time()
+        is_running = self._core.is_taking_part(now_s) and now_s >= self._core.view.opens_at_s
+        return is_running and self._rounds.status.round_id <= self._overloaded_round_id + 1
 
     def report_lost_job(self, round_id: int, sensor_id: str) -> None:
         self._core.record_lost_job(round_id, sensor_id, self._clock.get_time())

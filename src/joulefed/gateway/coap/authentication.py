@@ -14,6 +14,7 @@ import math
 import secrets
 import time
 from collections.abc import Iterable
+from contextlib import suppress
 
 import structlog
 from aiocoap import Code, Message, error, oscore
@@ -155,6 +156,13 @@ class ProtectedSite:
         self._refused_at_s = {key: at_s for key, at_s in self._refused_at_s.items() if key in enrolled_ids}
         if self._unknown_at_s:
             self._refused_at_s[""] = max(self._unknown_at_s.values())
+
+    def find_claimed_sensor(self, outer: Message) -> str:
+        """Return the id of the sensor that the unverified `outer` names; empty if it names none."""
+        with suppress(oscore.DecodeError, oscore.NotAProtectedMessage):
+            if session := self._sessions.get(parse_option(outer).key_id):
+                return session.sensor.sensor_id
+        return ""
 
     async def render_to_pipe(self, pipe: Pipe) -> None:
         pipe.add_response(self.render_message(pipe.request), is_last=True)

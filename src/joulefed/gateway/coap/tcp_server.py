@@ -2,25 +2,27 @@
 
 import asyncio
 import socket
+from functools import partial
 
 from aiocoap import Code, Message
 from aiocoap.optiontypes import UintOption
 from aiocoap.tokenmanager import TokenManager
 from aiocoap.transports.tcp import TcpConnection, TCPServer, _extract_message_size
 
+from joulefed.gateway.coap.request_queue import RequestQueue
 from joulefed.runtime.limits import descriptor_guard
 
 READ_BYTES = 2**13  # Per read, beyond the current message. A message can be as short as 2 bytes.
 MAX_PARTIAL_BYTES = 32 * 2**20  # Of all connections' incomplete messages.
-MAX_UNANSWERED_COUNT = 4096  # Of all connections' requests.
 # libcoap sizes its blocks by the announced Max-Message-Size, and AES-CCM encrypts at most 65,535 bytes.
 ANNOUNCED_MESSAGE_BYTES = 62 * 1024
 _MAX_MESSAGE_SIZE_OPTION = 2  # RFC 8323, section 5.3.1.
 
 
 class BoundedTcpServer(TCPServer):  # type: ignore[misc]
-    def __init__(self) -> None:
+    def __init__(self, queue: RequestQueue) -> None:
         super().__init__()
+        self._queue = queue
         self._partial_bytes: dict[TcpConnection, int] = {}
 
     async def start_serving(self, listener: socket.socket, manager: TokenManager) -> "BoundedTcpServer":
@@ -49,10 +51,17 @@ class BoundedTcpServer(TCPServer):  # type: ignore[misc]
         connection._spool = b""
 
     def _dispatch_incoming(self, connection: TcpConnection, message: Message) -> None:
-        unanswered = self._tokenmanager.incoming_requests
         if message.code == Code.EMPTY:  # RFC 8323, section 3.4. aiocoap would treat it as a request.
             return
-        if len(unanswered) >= MAX_UNANSWERED_COUNT or (message.token, connection) in unanswered:
+        serve_request = partial(self._serve_request, connection, message)
+        if not self._queue.add_request((connection, message.token), message, serve_request):
+            self._close_connection(connection)
+
+    def _serve_request(self, connection: TcpConnection, message: Message) -> None:
+        unanswered = self._tokenmanager.incoming_requests  # None after the shutdown.
+        if unanswered is None or connection._transport.is_closing():
+            return
+        if (message.token, connection) in unanswered:
             self._close_connection(connection)
         else:
             super()._dispatch_incoming(connection, message)

@@ -117,6 +117,10 @@ class FarmForecaster:
             if forecaster and forecaster.runner.cache.model
         ]
 
+    def must_wait(self) -> bool:
+        """Return whether a computation that nobody has requested would take the CPU from a round."""
+        return self._gateway.is_short_of_cpu()
+
     async def follow_versions(self) -> None:
         """Check each version as it arrives, forever, also while nobody reads the forecast."""
         refreshes: dict[ModelForecaster, asyncio.Task[object]] = {}
@@ -124,7 +128,7 @@ class FarmForecaster:
             while True:
                 refreshes = {key: task for key, task in refreshes.items() if not task.done()}
                 for _, forecaster in self._list_forecasters():
-                    if forecaster and forecaster not in refreshes:
+                    if forecaster and forecaster not in refreshes and not self.must_wait():
                         refreshes[forecaster] = self._tasks.start_task(
                             forecaster.served_model.refresh_model()
                         )

@@ -40,7 +40,8 @@ class ForecastRecorder(Collector):
         due_s = -math.inf
         while True:
             models = self._forecaster.list_ready_models()
-            if models != recorded_models or self._clock.get_time() >= due_s:
+            is_due = self._clock.get_time() >= due_s and not self._forecaster.must_wait()
+            if models != recorded_models or is_due:
                 recorded_models = models
                 due_s = self._clock.get_time() + RECORD_INTERVAL_S
                 self._forecasts = await self._forecaster.compute_forecasts()

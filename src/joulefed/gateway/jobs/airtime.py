@@ -78,6 +78,10 @@ class AirtimeSchedule:
             self._free_at_s = start_s + request.airtime_s
         return self._start_times_s[key]
 
+    def has_reservation(self, round_id: int, sensor_id: str) -> bool:
+        keys = ((sensor_id, transfer) for transfer in Transfer)
+        return round_id == self._round_id and any(key in self._start_times_s for key in keys)
+
     def record_transfer(self, sensor_id: str) -> None:
         if sensor_id in self._unused_s:
             self._unused_s[sensor_id] = -math.inf

@@ -45,10 +45,15 @@ class JobReadings:
     # The times of the stored rows that a sensor has left out of a range that it sent.
     omitted_times_s: dict[str, Times] = field(default_factory=dict)
 
-    def store_check_in(self, sensor: SensorRecord, request: CheckInRequest) -> bool:
-        """Store the recent readings, and return True if the store then holds `request.stored`."""
+    def store_check_in(self, sensor: SensorRecord, request: CheckInRequest, is_brief: bool = False) -> bool:
+        """Store the recent readings, and return True if the store then holds `request.stored`.
+
+        `is_brief` saves the comparison with the stored rows. If they differ, one later upload is whole.
+        """
         sensor_id = sensor.sensor_id
-        if request.recent_readings:
+        if request.recent_readings and is_brief:
+            self._queue_encoded(sensor, request.recent_readings)
+        elif request.recent_readings:
             self.store_encoded(sensor, request.recent_readings)
         self.oldest_times_s[sensor_id] = request.oldest_reading_unix_s
         return request.stored is not None and self._find_rows(sensor_id, request.stored) is not None
@@ -116,6 +121,13 @@ class JobReadings:
         return max((item.time_s for item in self.get_retirements().get(sensor.sensor_id, ())), default=-1)
 
     def store_encoded(self, sensor: SensorRecord, encoded: bytes) -> Readings:
+        readings, queued = self._queue_encoded(sensor, encoded)
+        self._record_incomplete_rows(sensor.sensor_id, queued)
+        self._record_omitted_times(sensor.sensor_id, queued.times_s)
+        return readings
+
+    def _queue_encoded(self, sensor: SensorRecord, encoded: bytes) -> tuple[Readings, Readings]:
+        """Return the decoded rows, and those of them that are stored."""
         sensor_id = sensor.sensor_id
         readings = decode_readings(encoded, len(self.store.channel_names))
         # The gateway sets the sensor's clock, so a later row has a wrong time, unless the gateway's own
@@ -127,9 +139,7 @@ class JobReadings:
         # Earlier rows would enter the history of the plot on which the id was before.
         rows = find_current_placement(sensor, self.get_retirements()).select_rows(rows)
         self.store.queue_readings(sensor_id, rows)
-        self._record_incomplete_rows(sensor_id, rows)
-        self._record_omitted_times(sensor_id, rows.times_s)
-        return readings
+        return readings, rows
 
     def _record_omitted_times(self, sensor_id: str, sent_times_s: Times) -> None:
         """Those rows stay stored, since they may be imported ones, but no checksum covers them."""
@@ -169,10 +179,16 @@ class SensorHealth:
     def __init__(self, trainer: Trainer, store: ReadingsStore) -> None:
         self._trainer = trainer
         self._store = store
-        self._results: dict[str, tuple[int, bool]] = {}  # (round_id, is_faulty)
+        self._results: dict[str, tuple[int | None, bool]] = {}  # (round_id, is_faulty)
 
-    def is_faulty(self, sensor_id: str, round_id: int, has_new_readings: bool) -> bool:
+    def is_faulty(
+        self, sensor_id: str, round_id: int, has_new_readings: bool, is_brief: bool = False
+    ) -> bool:
+        """With `is_brief`, return the last result, and leave the screening to the next call."""
         screened_round_id, was_faulty = self._results.get(sensor_id, (None, False))
+        if is_brief:
+            self._results[sensor_id] = (None, was_faulty)
+            return was_faulty
         if screened_round_id == round_id and not has_new_readings:
             return was_faulty
         readings = read_newest_rows(self._trainer, self._store, sensor_id)

@@ -109,6 +109,11 @@ class SensorService:
             return job if job.round_id == request.round_id else JobStatus(request.round_id, JobState.UNKNOWN)
         return self._handle_job_request(sensor, request)
 
+    def has_job(self, sensor_id: str) -> bool:
+        """Return whether the sensor has a job in the newest round. It may have come through a sibling."""
+        is_known = self.rounds.core.is_job_known(sensor_id)
+        return is_known or self.airtime.has_reservation(self.rounds.status.round_id, sensor_id)
+
     def count_unfinished_jobs(self, round_id: int) -> int:
         """Return the queued and running offloads of all models."""
         counts = (runner.jobs.count_unfinished_jobs(round_id) for runner in self.models.list_runners())
@@ -135,7 +140,7 @@ class SensorService:
             self.faults.record_fault(sensor.sensor_id, fault)
             raise InputError(str(error)) from error
         self.faults.clear_fault(sensor.sensor_id)
-        is_stored = self._job_readings.store_check_in(sensor, request)
+        is_stored = self._job_readings.store_check_in(sensor, request, self._is_brief(sensor))
         if request.stored and not is_stored:
             request = replace(request, missing_bytes=UNKNOWN_MISSING_BYTES)
         check_in = self._build_check_in(sensor, request, energy_j)
@@ -143,6 +148,11 @@ class SensorService:
             check_in = replace(check_in, has_labels=False, has_other_model=True)
         decision = self.reports.answer_check_in(check_in)
         return replace(self._build_reply(sensor, decision), is_stored=is_stored)
+
+    def _is_brief(self, sensor: SensorRecord) -> bool:
+        """Return whether the gateway is overloaded, so that this check-in can get no job."""
+        core = self.rounds.core
+        return core.overload_interval_s > 0 and not core.is_job_known(sensor.sensor_id)
 
     def _can_offload_added_model(self, request: CheckInRequest) -> bool:
         """The layout of a sensor's firmware does not matter if its trainer has the gateway's channels."""
@@ -187,10 +197,13 @@ class SensorService:
     def _build_check_in(self, sensor: SensorRecord, request: CheckInRequest, energy_j: float) -> CheckIn:
         round_id = self.rounds.status.round_id
         runners = self.models.list_runners()
+        has_new_readings = bool(request.recent_readings)
         trainable_ids = [
             runner.config.model_id
             for runner in runners
-            if not runner.health.is_faulty(sensor.sensor_id, round_id, bool(request.recent_readings))
+            if not runner.health.is_faulty(
+                sensor.sensor_id, round_id, has_new_readings, self._is_brief(sensor)
+            )
             and len(self._get_history(runner, sensor).times_s)
         ]
         histories = [runner.labels.get_training_history(sensor.plot_id) for runner in runners]

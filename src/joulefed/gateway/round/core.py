@@ -10,6 +10,8 @@ A gateway outside the round's cohort is on *standby* (protocol/cohorts.py). It c
 its sensors poll at its time to join. Any report in an open round ends the standby. A gateway that has
 not heard of a round that is due expects the cohort that follows the last one.
 
+An overloaded gateway starts no job. It has its sensors poll at a rate that it can serve, or sit out.
+
 A release frees the offer's charge on the battery, so a released offer must never run. Three rules ensure it:
 
 - Offers live only in memory, so no disk can bring one back.
@@ -39,6 +41,7 @@ from joulefed.gateway.round.hand_over import (
     compute_price,
     judge_delivery,
 )
+from joulefed.gateway.round.overload import PollSchedule
 from joulefed.gateway.round.relay import CheckInRelay, Exchange
 from joulefed.gateway.round.status import RoundView
 from joulefed.gateway.round.waiting_updates import BatchSchedule, WaitingUpdates, has_free_slot
@@ -70,6 +73,7 @@ FETCH_LEAD_S = 1.0  # Before the last update batches, so that the coordinator do
 MAX_FETCH_HOLD_S = 60.0
 
 _ROUND_NOT_OPEN = Decision(Mode.SIT_OUT, DecisionReason.ROUND_NOT_OPEN)
+_NO_CAPACITY = Decision(Mode.SIT_OUT, DecisionReason.NO_CAPACITY)
 _WITHHOLDING_REASONS = {
     Verdict.NO_LABELS: DecisionReason.NO_LABELS,
     Verdict.LAST_RESORT: DecisionReason.LAST_RESORT,
@@ -84,6 +88,7 @@ class _RoundPlan:
 
     queues: JobQueues
     batches: BatchSchedule
+    polls: PollSchedule = field(default_factory=PollSchedule)
     offers: dict[str, Offer] = field(default_factory=dict)
     assigned_ids: set[str] = field(default_factory=set)  # Sensors with a hand-over or a job in a decision.
     model_ids: dict[str, int] = field(default_factory=dict)  # Of the jobs, by sensor.
@@ -105,6 +110,7 @@ class RoundCore:
         """Sensors are sent to other gateways once the coordinator has been silent for `timeout_s`."""
         self.view = RoundView()
         self.profile = profile  # A lower capacity applies to the offers that are still held.
+        self.overload_interval_s = 0.0  # The time per request while the gateway is overloaded, and else 0.
         self._gateway_id = gateway_id
         self._timeout_s = timeout_s
         self._position = cohorts.compute_farm_position(farm_id)
@@ -167,6 +173,8 @@ class RoundCore:
         if offer:
             relay.profiles.record_coordinator_tag(sensor_id, offer.profile_tag)
         has_profile = sensor_id in relay.profiles
+        if has_profile and self._must_postpone(sensor_id, exchange, now_s):
+            return self._postpone_check_in(report, now_s)
         if offer and has_profile and (job := self._use_offer(offer, report, now_s)):
             return job
         if error := self._find_backhaul_error(exchange, now_s):
@@ -491,10 +499,30 @@ class RoundCore:
             poll_at_s = self._report_at_s = self.view.next_round_at_s + self._next_join_delay_s
         if poll_at_s <= due_s:
             return self._queue_urgently(Exchange(report, now_s, due_s=due_s), now_s)
+        return self._defer_check_in(report, poll_at_s, now_s)
+
+    def _must_postpone(self, sensor_id: str, exchange: Exchange | None, now_s: float) -> bool:
+        if not self.overload_interval_s or not self.is_taking_part(now_s) or self.is_job_known(sensor_id):
+            return False
+        decision = exchange.decision if exchange else None
+        return decision is None or decision.wait_s is not None
+
+    def _postpone_check_in(self, report: CheckIn, now_s: float) -> Decision:
+        """Start no job. The report tells the planner when the sensor will ask again, if at all."""
+        view = self.view
+        polls = self._plan.polls
+        poll_at_s = polls.reserve_poll(self.overload_interval_s, view.opens_at_s, view.close_at_s, now_s)
+        if poll_at_s is not None:
+            return self._defer_check_in(report, poll_at_s, now_s)
+        self._release_offer(report.sensor_id)
+        self._relay.queue_exchange(Exchange(report, now_s))
+        return _NO_CAPACITY
+
+    def _defer_check_in(self, report: CheckIn, poll_at_s: float, now_s: float) -> Decision:
         exchange = Exchange(report, now_s, self.view.status)
         exchange.send_by_s = self._predict_send_time(self._report_at_s, now_s)
-        relay.queue_exchange(exchange)
-        return relay.schedule_poll(exchange, now_s, poll_at_s)
+        self._relay.queue_exchange(exchange)
+        return self._relay.schedule_poll(exchange, now_s, poll_at_s)
 
     def _queue_urgently(self, exchange: Exchange, now_s: float) -> Decision:
         exchange.send_by_s = self._predict_send_time(exchange.due_s, now_s)
