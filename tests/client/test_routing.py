@@ -140,12 +140,32 @@ def test_queued_handshake_of_a_large_fleet_starts_no_other(reconnection_s):
     assert scenario.router.get_read_delay() == 0
 
 
-def test_gateway_that_returns_to_a_standby_soon_moves_to_the_owner():
+@pytest.mark.parametrize("is_read", [False, True])
+def test_only_a_writer_that_returns_to_a_standby_soon_moves_to_the_owner(is_read):
     scenario = Scenario().connect()
     cut_power(scenario)
-    assert scenario.connect().router.primary == "b"
-    scenario.advance_time(6.0)
+    scenario.send_request(hold_s=60.0, **({"watched_version": 2} if is_read else {}))
+    scenario.advance_time(7.0)
+    assert scenario.router.primary == ("b" if is_read else "a")
+
+
+def test_owner_is_preferred_only_after_all_replicas_have_failed():
+    scenario = Scenario().connect()
+    scenario.router.record_close("a", scenario.now_s)
+    assert not scenario.router.prefer_owner(scenario.now_s)
+    cut_power(scenario)
+    assert scenario.router.prefer_owner(scenario.now_s)
     assert scenario.router.primary == "a"
+    assert not scenario.router.prefer_owner(scenario.now_s)
+
+
+@pytest.mark.parametrize("reconnection_s", [0, 5])
+def test_large_fleet_withdraws_the_handshake_that_the_primary_has_overtaken(reconnection_s):
+    scenario = Scenario(handshake_s=6.0, reconnection_s=reconnection_s)
+    scenario.send_request(hold_s=60.0)
+    assert scenario.advance_time(5.0) == [(Probe, "a"), (Probe, "b")]
+    assert scenario.advance_time(4.0) == ([(Close, "b")] if reconnection_s else [])
+    assert (Probe, "c") not in scenario.advance_time(2 * BACKUP_CHECK_INTERVAL_S)
 
 
 def test_requests_after_a_probe_do_not_postpone_the_failover():

@@ -111,9 +111,16 @@ class GatewayClient(AsyncClosable, StreamObserver):
     async def _send_until_final(self, request: Request) -> Reply:
         started_at_s, attempt = time.monotonic(), request
         backoff = Backoff(BACKOFF_FRACTION, MAX_BACKOFF_S, BACKOFF_RESET_S)
+        is_extra_attempt = False
         while (reply := await self._send_admitted(attempt)) is None or isinstance(reply, Retry):
-            if reply is None:
+            if is_extra_attempt:
+                is_extra_attempt = False
+            elif reply is None:
                 await self._wait_for_reconnection(request, backoff)
+                # A write first tries the owner, which saves a handshake if the whole cluster has returned.
+                if not isinstance(request, _READ_TYPES):
+                    is_extra_attempt = self._router.prefer_owner(time.monotonic())
+                    self._run_actions()
             else:
                 is_overloaded = reply.cause is RetryCause.OVERLOADED
                 if not is_overloaded and isinstance(request, messages.Connect):

@@ -24,8 +24,9 @@ HEALTHY_CHECK_INTERVAL_S = 900.0  # TCP keepalives test an open stream in betwee
 NEXT_BACKUP_DELAY_S = 2.0  # Longer than most takeovers: thousands of handshakes would slow the survivors.
 BACKUP_CHECK_INTERVAL_S = 60.0  # With jitter, it also spreads the handshakes that follow a failure.
 OWNER_CHECK_DELAY_S = 4.0  # From hearing of a working owner to probing it.
+INITIAL_EXTRA_STREAM_DELAY_S = 2.0  # Until the first notice.
 # Multiples of `OwnerNotice.reconnection_s`.
-READ_BACKUP_FACTOR = 2.0  # Before a third stream, while no request needs the owner.
+EXTRA_STREAM_FACTOR = 2.0  # Before a failover's handshake, unless a write is overdue on an open stream.
 FIRST_BACKUP_FACTOR = 4.0  # Before the backup stream of a gateway that has just started.
 HANDSHAKE_BYTES = 1000  # At least this much is sent in each direction.
 
@@ -63,6 +64,7 @@ class Exchange:
 @dataclass(slots=True)
 class _StreamState:
     opened_at_s: float
+    connected_at_s: float = math.inf  # Of its first notice.
     probed_at_s: float = -math.inf
     probe_sent_by_s: float = -math.inf  # By then, the link has carried what was queued before the probe.
     received_at_s: float = -math.inf
@@ -82,6 +84,7 @@ class Router:
         self._ranking = ranking
         self._generator = generator
         self._jitter_factor = generator.uniform(0.5, 1.5)
+        self._extra_stream_delay_s = INITIAL_EXTRA_STREAM_DELAY_S
         self._streams: dict[str, _StreamState] = {}
         self._failed_at_s = dict.fromkeys(ranking, -math.inf)
         self._exchanges: list[Exchange] = []
@@ -120,11 +123,13 @@ class Router:
         if (stream := self._streams.get(replica)) is None:
             return
         if stream.notice is None:
+            stream.connected_at_s = now_s
             self.link.record_reply(HANDSHAKE_BYTES, now_s - stream.opened_at_s)
         stream.notice, stream.received_at_s = notice, now_s
         self.reconnection_s = notice.reconnection_s
+        self._extra_stream_delay_s = EXTRA_STREAM_FACTOR * notice.reconnection_s
         self._postpone_first_checks(now_s)
-        ends_outage = notice.answers_probe and -math.inf not in self._failed_at_s.values()
+        is_forwarded = notice.answers_probe and self._has_outage() and not self._is_only_reading()
         if notice.answers_probe:
             stream.answered_at_s, self._failed_at_s[replica] = now_s, -math.inf
             self._schedule_check(replica, now_s, HEALTHY_CHECK_INTERVAL_S)
@@ -134,7 +139,7 @@ class Router:
         is_newest = all(notice.head_revision >= other.head_revision for other in self._list_notices())
         if not is_newest or notice.owner is None or notice.owner not in self._ranking:
             return
-        if notice.owner != self._owner or ends_outage:
+        if notice.owner != self._owner or is_forwarded:
             self._owner = notice.owner
             self._schedule_check(notice.owner, now_s, OWNER_CHECK_DELAY_S + self.reconnection_s)
         if notice.owner == replica:
@@ -157,6 +162,14 @@ class Router:
         primary = self._streams.get(self.primary)
         return 0.0 if primary and primary.notice else self.reconnection_s
 
+    def prefer_owner(self, now_s: float) -> bool:
+        """If all replicas have failed, make the last owner the primary. Return whether that is a change."""
+        if not self._has_outage() or self._streams or self._owner not in self._ranking:
+            return False
+        is_change = self.primary != self._owner
+        self._set_primary(self._owner, now_s)
+        return is_change
+
     def choose_next_action(self, now_s: float) -> Probe | Close | SetTimer:
         """Return what the caller must do now. The action counts as done."""
         due_s, action = min(self._schedule_actions(), key=lambda item: item[0], default=(math.inf, None))
@@ -166,7 +179,7 @@ class Router:
             stream = self._streams.setdefault(action.replica, _StreamState(now_s))
             stream.probed_at_s, stream.probe_sent_by_s = now_s, self._bound_drain_time(now_s)
             self._schedule_check(action.replica, now_s)
-        elif self._streams[action.replica].is_silent:
+        elif self._streams[action.replica].is_silent and not self._is_redundant(action.replica):
             if action.replica == self.primary:
                 self.link = LinkEstimate()  # If the link has only become slow, the resend is the last.
             self.record_close(action.replica, now_s)
@@ -181,7 +194,9 @@ class Router:
             2 * HANDSHAKE_BYTES * sum(stream.notice is None for stream in self._streams.values())
         )
         for replica, stream in self._streams.items():
-            if stream.is_silent:
+            if self._is_redundant(replica):
+                yield -math.inf, Close(replica)
+            elif stream.is_silent:
                 size_bytes = handshake_bytes if stream.notice else 2 * HANDSHAKE_BYTES * len(self._streams)
                 if replica != self.primary:
                     size_bytes += sum(exchange.size_bytes for exchange in self._exchanges)
@@ -237,11 +252,23 @@ class Router:
             needs_handshake = primary.notice is not None and replica not in self._streams
             if needs_handshake or not is_first:
                 probe_at_s += NEXT_BACKUP_DELAY_S
-            if primary.notice is None and replica not in self._streams:  # Its handshake may be queued.
-                probe_at_s += self._jitter_factor * self.reconnection_s
-            elif needs_handshake and all(exchange.is_read for exchange in self._exchanges):
-                probe_at_s += READ_BACKUP_FACTOR * self._jitter_factor * self.reconnection_s
+            # Without a notice, the primary's handshake may only be queued.
+            if replica not in self._streams and (primary.notice is None or self._is_only_reading()):
+                probe_at_s += self._jitter_factor * self._extra_stream_delay_s
             yield probe_at_s, Probe(replica)
+
+    def _is_redundant(self, replica: str) -> bool:
+        """Return whether the primary has won against this handshake, which a busy replica then skips."""
+        stream, primary = self._streams[replica], self._streams.get(self.primary)
+        if stream.notice or primary is None or not self.reconnection_s:
+            return False
+        return stream.opened_at_s < primary.connected_at_s < math.inf
+
+    def _has_outage(self) -> bool:
+        return -math.inf not in self._failed_at_s.values()
+
+    def _is_only_reading(self) -> bool:
+        return all(exchange.is_read for exchange in self._exchanges)
 
     def _get_preference(self, replica: str) -> tuple[float, bool, float]:
         """Return a sort key: the oldest failure first, then an open stream, then the newest answer."""

@@ -32,7 +32,7 @@ def create_notifier(partitions_per_process=3):
     return notifier, view, subscribers
 
 
-@pytest.mark.parametrize(("partitions_per_process", "reconnection_s"), [(1, 4), (3, 4), (6, 9)])
+@pytest.mark.parametrize(("partitions_per_process", "reconnection_s"), [(1, 6), (3, 6), (6, 12)])
 def test_reconnection_time_covers_all_gateways_of_the_owners_process(partitions_per_process, reconnection_s):
     _, _, subscribers = create_notifier(partitions_per_process)
     assert subscribers[0].notice.reconnection_s == reconnection_s

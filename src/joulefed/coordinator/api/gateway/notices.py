@@ -23,7 +23,7 @@ from joulefed.protocol.streams import OwnerNotice
 # owners' own pushes then come first, or each gateway would probe for its overdue status.
 STATUS_DELAY_S = 0.001
 STATUS_INTERVAL_S = 0.002
-CONNECTION_CPU_S = 0.0015  # A handshake and the first requests (journal/reconnection-storms.md).
+CONNECTION_CPU_S = 0.002  # A handshake and the first requests (journal/reconnection-storms.md).
 
 
 class Subscriber(Protocol):
