@@ -53,6 +53,7 @@ class Link:
             self.request_sizes.append(len(encode_message(request)))
             blocks = parse_requested_blocks(request, self.chain.layout)
             reply = await self.service.build_reply(self.chain.view, request, blocks)
+            self.urgencies.add(reply.is_urgent)
             data = b"".join(reply.encode_chunks())
             self._free_at_s = max(self._free_at_s, arrival_s) + len(data) / self.bytes_per_s
             self.reply_sizes.append(len(data))
@@ -65,6 +66,7 @@ class Link:
     async def fetch_and_check(self, blocks=BLOCKS, hold_s=0.0, min_version=0):
         """Return the bytes received, once the gateway holds exactly the newest version."""
         self.request_sizes = []
+        self.urgencies = set()
         self.reply_sizes, self.max_queue_delay_s = [], 0.0
         self.model = await self.fetcher.fetch_blocks(blocks, min_version, self.model, hold_s)
         assert self.model.version == len(self.chain.refs) - 1
@@ -89,6 +91,16 @@ async def test_step_between_rounds_takes_one_request():
     await link.chain.publish_versions(4)
     await link.fetch_and_check()
     assert len(link.reply_sizes) == 1
+
+
+@pytest.mark.parametrize(("idle_s", "is_urgent"), [(0.0, True), (100.0, False)])
+async def test_catching_up_is_urgent_only_for_a_gateway_that_takes_part_in_a_round(idle_s, is_urgent):
+    link = Link(idle_s=idle_s)
+    await link.fetch_and_check()
+    assert link.urgencies == {is_urgent}
+    await link.chain.publish_versions(4, 4, 4)
+    await link.fetch_and_check()
+    assert link.urgencies == {is_urgent}
 
 
 async def test_only_added_blocks_are_copied():

@@ -97,6 +97,8 @@ class VersionFetcher:
                         count = extend_to_chunk_end(blocks[rows], count, self._layout)
                     rows = rows[:count]
                     request = download.build_request(rows, pending.max_bytes)
+                    if not self._get_idle_time():
+                        request = replace(request, is_urgent=True)
                     tasks.add(asyncio.create_task(self._fetch_part(download, rows, request, pending)))
                 if not tasks:
                     return CachedModel(download.version, blocks, download.values, download.newest_id)

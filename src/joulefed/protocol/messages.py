@@ -547,6 +547,7 @@ class FetchModel(Message, frozen=True):
     model_id: ModelId = DEFAULT_MODEL_ID  # The fields above are about this model.
     # So that one held fetch per round serves all models.
     other_models: Annotated[tuple[StepRequest, ...], Meta(max_length=MAX_MODEL_COUNT)] = ()
+    is_urgent: bool = False  # The sender takes part in an open round, so its jobs wait for the reply.
 
 
 class Step(Row, frozen=True):

@@ -136,14 +136,14 @@ class _VersionServer:
             reply = (
                 None if links is None else _select_steps(version, version_id, links, request, blocks, layout)
             )
-            if reply and is_newest and reply.is_urgent and len(reply.blocks) == layout.block_count:
+            if reply and is_newest and _is_last_step(reply) and len(reply.blocks) == layout.block_count:
                 self._shared_replies[key] = reply
             if reply:
                 return reply
             block_bytes = layout.block_size * VALUE_DTYPE.itemsize
             blocks = blocks[: math.ceil((request.max_bytes or MAX_FETCH_BYTES) / block_bytes)]
         model = await (self._models if is_newest else self._kept_models).get_value(ref)
-        return ModelSelection(version, model.get_weights(), blocks, version_id)
+        return ModelSelection(version, model.get_weights(), blocks, version_id, request.is_urgent)
 
     def is_shared(self, reply: StepSelection, request: FetchModel) -> bool:
         return reply is self._shared_replies.get((reply.version, request.base_id or 0))
@@ -203,6 +203,10 @@ class _VersionServer:
         return _Link(get_version_id(ref), model.step.base, StepParts(parts, model.layout), parts)
 
 
+def _is_last_step(reply: StepSelection) -> bool:
+    return len(reply.steps) <= 1 and not reply.reached_id
+
+
 def _can_share_reply(reply: StepSelection, request: FetchModel, blocks: Blocks) -> bool:
     return (
         len(blocks) == len(reply.blocks)
@@ -228,17 +232,18 @@ def _select_steps(
     if has_chunks and not request.accepts_chunks:
         return None
     max_bytes = request.max_bytes or MAX_FETCH_BYTES
+    is_urgent = request.is_urgent or len(steps) <= 1
     if size_bytes <= max_bytes:
-        return StepSelection(version, steps, blocks, version_id)
+        return StepSelection(version, steps, blocks, version_id, is_urgent=is_urgent)
     block_count = math.ceil(max_bytes * len(blocks) / size_bytes)
     if not has_chunks:
-        return StepSelection(version, steps, blocks[:block_count], version_id)
+        return StepSelection(version, steps, blocks[:block_count], version_id, is_urgent=is_urgent)
     # A chunk cannot be divided, so a gateway that is far behind gets only its oldest steps at a time.
     blocks = blocks[: extend_to_chunk_end(blocks, block_count, layout)]
     totals_bytes = list(accumulate(step.estimate_size(blocks) for step in steps))
     step_count = bisect_left(totals_bytes, max_bytes) + 1
     reached_id = links[step_count - 1].version_id if step_count < len(steps) else 0
-    return StepSelection(version, steps[:step_count], blocks, version_id, reached_id)
+    return StepSelection(version, steps[:step_count], blocks, version_id, reached_id, is_urgent=is_urgent)
 
 
 @dataclass(eq=False, slots=True)

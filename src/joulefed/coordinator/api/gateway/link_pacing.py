@@ -54,7 +54,7 @@ class ModelTransfer(NamedTuple):
     start_sending: Callable[[], None]
     is_queued: Callable[[], bool]
     size_bytes: float = 0.0
-    is_urgent: bool = True  # Whether it is the newest step, for which a round waits.
+    is_urgent: bool = True  # Whether a round waits for it: the newest step, or the base of its jobs.
 
 
 class LinkPacer:

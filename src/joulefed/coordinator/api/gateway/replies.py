@@ -32,7 +32,7 @@ class ModelSelection:
     weights: Values
     blocks: Blocks
     version_id: int = 0
-    is_urgent = False
+    is_urgent: bool = False
 
     @property
     def size_bytes(self) -> int:
@@ -73,10 +73,7 @@ class StepSelection:
     version_id: int
     reached_id: int = 0
     other_models: tuple[ModelStep, ...] = ()
-
-    @property
-    def is_urgent(self) -> bool:
-        return len(self.steps) <= 1 and not self.reached_id
+    is_urgent: bool = False
 
     @cached_property
     def estimated_bytes(self) -> float:
