@@ -20,7 +20,9 @@ import sys
 from contextlib import suppress
 from pathlib import Path
 
+from joulefed.config import get_seed_fields
 from joulefed.deployment.bundles import Deployment
+from joulefed.deployment.placement import place_replicas
 from joulefed.deployment.specification import (
     ClusterSpecification,
     choose_partition_count,
@@ -29,6 +31,7 @@ from joulefed.deployment.specification import (
 from joulefed.errors import InputError, translate_errors
 from load.command_line import parse_count, run_benchmark
 from load.fleet import connect_fleet
+from load.replica_faults import assign_zones
 from load.replica_host import BundleCluster, HostClient, ReplicaHost
 from load.scenario_rounds import (
     add_scenario_options,
@@ -63,11 +66,11 @@ def write_cluster_directory(options: argparse.Namespace) -> dict[str, str]:
     replicas = tuple(
         parse_replica_address(text, f"replica-{number}") for number, text in enumerate(options.addresses, 1)
     )
+    partition_count = options.partitions or choose_partition_count(scenario.sensor_count, len(replicas))
+    membership = place_replicas(replicas, partition_count, assign_zones(item.name for item in replicas))
     with prepare_model(scenario) as model, translate_errors(ValueError, "--replica"):
         specification = ClusterSpecification(
-            partition_count=options.partitions
-            or choose_partition_count(scenario.sensor_count, len(replicas)),
-            replicas=replicas,
+            **get_seed_fields(membership),
             round=scenario.build_round_settings(options.policy),
             model=model,
         )
@@ -98,7 +101,7 @@ async def run_shard(options: argparse.Namespace, stored: argparse.Namespace) -> 
         pool = ShardedPool(testbed.generators, options.shard, stored.shard_count, connections)
         hosts = {
             address.name: HostClient((address.host, stored.report_port), secret)
-            for address in testbed.client_config.replicas
+            for address in testbed.client_config.all_replicas
         }
         testbed = dataclasses.replace(testbed, generators=pool, hosts=hosts, link_mbps=stored.link_mbps)
         if options.shard == 0:

@@ -2,7 +2,7 @@
 
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
@@ -42,11 +42,11 @@ class PeriodMeter:
                 profile.stop_sampling()
         self.phases[name] = Phase(start_s, time.monotonic(), profile)
 
-    def sum_cpu_times(self, start_s: float, end_s: float, excluded_replica: str | None = None) -> Counter:
+    def sum_cpu_times(self, start_s: float, end_s: float, excluded_replicas: Collection[str] = ()) -> Counter:
         """Return the replicas' CPU seconds between two monotonic times, by component."""
         cpu_times_s: Counter[str] = Counter()
         for name, monitor in self._monitors.items():
-            if name != excluded_replica:
+            if name not in excluded_replicas:
                 cpu_times_s.update(monitor.measure_cpu_times(start_s, end_s))
         return cpu_times_s
 

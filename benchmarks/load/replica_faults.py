@@ -7,7 +7,7 @@ import math
 import signal
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Collection, Iterable, Sequence
 from contextlib import ExitStack, asynccontextmanager
 from functools import partial
 from typing import NamedTuple
@@ -25,7 +25,8 @@ MIN_START_S = 2.0  # Of a replica. By then, a power cut that is late has begun.
 LOG_EVENTS = ("ownership_acquired", "commits_interrupted")
 # The last updates come in one burst, and a fault at the `quorum` must precede the publication.
 QUORUM_FRACTIONS = {"quorum": 0.9, "publication": math.inf}
-ROLES = ("leader", "follower", "all")
+ROLES = ("leader", "follower", "zone", "all")
+ZONE_COUNT = 3
 FAULT_KINDS = {
     "kill": "kill the replica",
     "restart": f"kill the replica, and start it {RESTART_DELAY_S:g} s later",
@@ -42,14 +43,22 @@ CLUSTER_WIDE_KINDS = ("power-cut", "rolling-restart", "return")
 LINK_KINDS = ("cut", "peer-cut", "slow-link")
 
 
+def assign_zones(names: Iterable[str]) -> dict[str, str]:
+    """Return the zone of each name of the form `replica-N`."""
+    return {name: f"zone-{int(name.rpartition('-')[2]) % ZONE_COUNT}" for name in names}
+
+
 class ReplicaFault(NamedTuple):
     kind: str
     role: str
     after_s: float  # From the opening.
     quorum_fraction: float  # The fault also waits for this fraction of the quorum, or the publication.
 
-    def choose_replicas(self, names: Iterable[str], leader: str) -> list[str]:
+    def choose_replicas(self, names: Collection[str], leader: str) -> list[str]:
         followers = sorted(set(names) - {leader})
+        if self.role == "zone":
+            zones = assign_zones(names)
+            return [leader, *(name for name in followers if zones[name] == zones[leader])]
         return {"leader": [leader], "follower": followers[:1], "all": [leader, *followers]}[self.role]
 
 
@@ -71,7 +80,8 @@ def add_fault_options(parser: argparse.ArgumentParser) -> None:
     group = parser.add_argument_group(
         "faults",
         "Each applies to one of the last rounds, in order. TIME is `quorum`, `publication`, or the seconds "
-        "since the opening, which may be negative. ROLE is `leader` (the default), `follower` or `all`.",
+        "since the opening, which may be negative. ROLE is `leader` (the default), `follower`, `all`, "
+        "or `zone`: the leader and every third replica.",
     )
     for kind, description in FAULT_KINDS.items():
         group.add_argument(

@@ -70,7 +70,7 @@ class BundleCluster(LocalCluster):
         self.client_config = load_config(deployment.get_client_config_path(), ClientConfig)
         self.replica_configs = {
             address.name: load_config(deployment.get_replica_config_path(address.name), ReplicaConfig)
-            for address in self.client_config.replicas
+            for address in self.client_config.all_replicas
         }
         self.get_config_path = deployment.get_replica_config_path
         self.command_prefixes = {}
@@ -147,10 +147,13 @@ class ReplicaHost:
             )
             if is_scheduled and status.round_id == round_id - 1:
                 break
-        if self._name not in fault.choose_replicas(self._cluster.replica_configs, status.leader):
+        faulty_names = fault.choose_replicas(self._cluster.replica_configs, status.leader)
+        if self._name not in faulty_names:
             return
         opening_s = time.monotonic() + status.next_round_after_s
-        if fault.role != "all":  # Losing etcd's leader too is the slower case.
+        if (
+            fault.role != "all" and self._name == faulty_names[0]
+        ):  # Losing etcd's leader too is the slower case.
             await move_etcd_leader(self._cluster, self._name)
         await wait_for_fault_time(operator, fault, round_id, opening_s)
         self._fault_times_s[round_id] = time.time()

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from joulefed.archive.reader import explain_round
 from joulefed.deployment.specification import choose_batch_interval
+from joulefed.protocol.codec import rank_replicas
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.simulation.experiment import run_policy
@@ -131,7 +132,7 @@ def _compute_limit(
     """The simulator's coordinator costs nothing, but no replica sends faster than its link."""
     if publish_s is None or delay_s is None:
         return {}
-    replica_count = len(figures["replicas"]) - (figures["failed_replica"] is not None)
+    replica_count = len(figures["replicas"]) - len(figures["failed_replicas"])
     version_bits = 8 * figures["version_bytes_per_gateway"] * figures["gateway_count"]
     sending_s = version_bits / (1e6 * link_mbps * replica_count) if link_mbps else 0.0
     return {
@@ -146,8 +147,11 @@ async def _wait_for_recovery(testbed: Testbed, reconnection_s: float) -> None:
     """Wait until the replica has its partitions back, and then for the gateways to reconnect."""
     while True:
         owners = (await testbed.operator.get_status(include_replicas=False)).owners
-        counts = [owners.count(name) for name in testbed.operator.membership.owner_names]
-        if max(counts) - min(counts) <= 1:
+        membership = testbed.operator.membership
+        if all(
+            owner == rank_replicas(membership.select_partition(index).owner_names, index, len(owners))[0]
+            for index, owner in enumerate(owners)
+        ):
             return await asyncio.sleep(reconnection_s)
         await asyncio.sleep(0.5)
 

@@ -52,10 +52,10 @@ async def measure_round(
     status = await testbed.operator.get_status(include_replicas=False)
     names = testbed.hosts or testbed.replica_cores
     faulty_replicas = fault.choose_replicas(names, status.leader) if fault else []
-    # Its partitions are expected to move, and its cores do not count.
-    failed_replica = faulty_replicas[0] if fault and fault.role != "all" and fault.kind != "cut" else None
-    if cluster and failed_replica:  # Losing etcd's leader too is the slower case.
-        await move_etcd_leader(cluster, failed_replica)
+    # Their partitions are expected to move, and their cores do not count.
+    failed_replicas = faulty_replicas if fault and fault.role != "all" and fault.kind != "cut" else []
+    if cluster and failed_replicas:  # Losing etcd's leader too is the slower case.
+        await move_etcd_leader(cluster, failed_replicas[0])
     start_counts = testbed.count_log_events()
     async with AsyncExitStack() as faults:
 
@@ -99,12 +99,12 @@ async def measure_round(
         "fault_delay_s": fault_delay_s,
         "ready_after_s": ready_after_s,
         "faulty_replica": ", ".join(faulty_replicas) or None,
-        "failed_replica": failed_replica,
+        "failed_replicas": failed_replicas,
         "owners_before": list(status.owners),
         "owners_after": list(end_owners),
         "takeover_count": takeovers.total(),
         "healthy_takeover_count": sum(
-            count for index, count in takeovers.items() if status.owners[index] != failed_replica
+            count for index, count in takeovers.items() if status.owners[index] not in failed_replicas
         ),
         "interrupted_commit_count": interruptions.total(),
     }
@@ -127,7 +127,7 @@ async def measure_round(
         start_s = meter.phases["before_opening"].start_s if is_announced else opening_s
         held_s, settled_s = opening_s + figures["last_fetch_delay_s"], meter.phases["after_round"].end_s
         usages = {name: item.summarize_usage(start_s, settled_s) for name, item in samples.items()}
-        survivors = set(samples) - {failed_replica}
+        survivors = set(samples) - set(failed_replicas)
         survivor_core_count = (
             testbed.count_cores(survivors) if cluster else sum(samples[name].core_count for name in survivors)
         )
@@ -135,7 +135,7 @@ async def measure_round(
             "round_cpu_s": meter.sum_cpu_times(start_s, held_s).total(),
             "deferred_cpu_s": meter.sum_cpu_times(held_s, settled_s).total(),
             "deferred_duration_s": settled_s - held_s,
-            "survivor_cpu_fraction": meter.sum_cpu_times(opening_s, held_s, failed_replica).total()
+            "survivor_cpu_fraction": meter.sum_cpu_times(opening_s, held_s, failed_replicas).total()
             / (survivor_core_count * (held_s - opening_s)),
             "busy_core_counts_by_second": [
                 round(meter.sum_cpu_times(opening_s + second, opening_s + second + 1).total(), 1)

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
-from joulefed.config import ClientConfig, ReplicaConfig, load_config, save_config
+from joulefed.config import ClientConfig, ReplicaConfig, get_gateway_seed_fields, load_config, save_config
 from joulefed.coordinator.state.scheduling import choose_commit_interval
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.certificates import Authority
@@ -32,7 +32,7 @@ from load.command_line import parse_count, parse_duration, report_progress
 from load.gateway import GeneratedGateway
 from load.links import create_links, limit_link_rate
 from load.pool import GeneratorPool
-from load.replica_faults import LOG_EVENTS, READY_TIMEOUT_S, FaultInjector, count_log_events
+from load.replica_faults import LOG_EVENTS, READY_TIMEOUT_S, FaultInjector, assign_zones, count_log_events
 from load.replica_host import HostClient
 from load.resources import ReplicaMonitor, ReplicaSamples, is_worker, list_process_tree
 from load.updates import verify_version
@@ -209,6 +209,7 @@ async def start_testbed(
             replica_count=options.replicas,
             partition_count=partition_count,
             model=model,
+            zones=assign_zones(cores_by_name),
             hosts={name: link.host for name, link in links.items()},
             command_prefixes={
                 name: [*link.command_prefix, *build_pinning_prefix(cores_by_name[name])]
@@ -244,13 +245,13 @@ def _issue_gateway_config(
     files = _load_authority(authority_directory).issue_certificate(
         output_directory / farm_id / gateway_id, Role.GATEWAY, gateway_id, farm_id=farm_id
     )
-    return replace(config, tls=files)
+    return ClientConfig(**get_gateway_seed_fields(config.seed_membership, farm_id), tls=files)
 
 
 def write_remote_bundles(directory: Path, specification: ClusterSpecification) -> dict[str, str]:
     """Write the directory of a cluster that starts paused, and return each replica's configuration path."""
     deployment = Deployment.create(directory, specification)
-    paths = {item.name: deployment.get_replica_config_path(item.name) for item in specification.replicas}
+    paths = {item.name: deployment.get_replica_config_path(item.name) for item in specification.all_replicas}
     for path in paths.values():
         save_config(path, replace(load_config(path, ReplicaConfig), start_paused=True))
     return {name: str(path) for name, path in paths.items()}

@@ -34,7 +34,12 @@ async def wait_until_current(cluster: LocalCluster, name: str) -> None:
 
 
 async def move_etcd_leader(cluster: LocalCluster, target: str) -> None:
-    statuses = {name: await _call_etcd(cluster, name, "status", {}) for name in cluster.replica_configs}
+    """Do nothing if `target` runs no etcd member."""
+    membership = cluster.client_config.seed_membership
+    if membership.is_storage_only(target):
+        return
+    names = [name for name in cluster.replica_configs if not membership.is_storage_only(name)]
+    statuses = {name: await _call_etcd(cluster, name, "status", {}) for name in names}
     member_ids = {name: status["header"]["member_id"] for name, status in statuses.items()}
     leader = next((name for name in statuses if member_ids[name] == statuses[name].get("leader")), target)
     await _call_etcd(cluster, leader, "transfer-leadership", {"targetID": member_ids[target]})
