@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Meta
 
 from joulefed.errors import InputError, translate_errors
+from joulefed.protocol.codec import select_farm_members
 from joulefed.protocol.fields import Name, Positive
 from joulefed.protocol.membership import (
     MAX_REPLICA_COUNT,
@@ -125,6 +126,11 @@ def get_seed_fields(membership: Membership) -> dict[str, Any]:
         "replicas": tuple(member.address for member in membership.members),
         "groups": membership.groups or None,
     }
+
+
+def get_gateway_seed_fields(membership: Membership, farm_id: str) -> dict[str, Any]:
+    replicas = select_farm_members(membership, farm_id).addresses
+    return {"partition_count": membership.partition_count, "replicas": replicas}
 
 
 def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:

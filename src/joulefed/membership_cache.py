@@ -89,7 +89,7 @@ class MembershipCache:
     def _build_file(self, membership: Membership) -> _CacheFile:
         fields = msgspec.to_builtins(membership, order="deterministic")
         if not membership.groups:  # The digest then equals that of release 0.4.0.
-            del fields["groups"]
+            del fields["groups"], fields["moves"]
         full_digest = blake3(msgspec.json.encode(fields)).hexdigest()
         return _CacheFile(membership, self._compute_digest(membership), full_digest)
 

@@ -61,10 +61,13 @@ def test_up_to_five_replicas_store_everything():
     assert not membership.groups and membership.select_partition(3) is membership
 
 
-def test_a_gateway_gets_three_replicas_and_no_groups():
+def test_a_gateway_gets_its_three_replicas_and_some_voters():
     membership, _ = place_in_zones("abc" * 10)
     lists = {select_farm_members(membership, f"farm-{index}") for index in range(1000)}
-    assert sorted(len(item.members) for item in lists) == [3] * 10 + [5]
+    assert sorted(len(item.addresses) for item in lists) == [3] * 10 + [5]
+    for item in lists:  # Release 0.4.0 refuses more than seven members.
+        assert len(item.members) <= 7 and not item.can_be_outgrown
+        assert sum(member.name in membership.owner_names for member in item.members) >= 3
     assert all(msgspec.to_builtins(item)["groups"] == () for item in lists)
 
 

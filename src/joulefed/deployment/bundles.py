@@ -19,6 +19,7 @@ from joulefed.config import (
     ReplicaAddress,
     ReplicaConfig,
     convert_fields,
+    get_gateway_seed_fields,
     get_seed_fields,
     load_config,
     save_config,
@@ -127,10 +128,12 @@ class Deployment:
             if needs_certificate:
                 name, farm_id = config.gateway_id, config.farm_id
                 self.authority.issue_certificate(path.parent, Role.GATEWAY, name, farm_id=farm_id)
-            if needs_certificate or not path.exists():
-                MembershipCache(config).adopt_membership(
-                    membership and select_farm_members(membership, config.farm_id)
-                )
+            if membership is not None and (needs_certificate or not path.exists()):
+                cache = MembershipCache(config)
+                farm_members = select_farm_members(membership, config.farm_id)
+                cache.adopt_membership(farm_members)
+                if membership.groups:  # Only this file can name the voters.
+                    cache.replace_seeds(farm_members)
             save_config(path, config)
             write_systemd_unit(path.parent, Role.GATEWAY)
             bundles.append(GatewayBundle(config.farm_id, config.gateway_id, path, needs_certificate))
@@ -196,7 +199,8 @@ class Deployment:
             cache = MembershipCache(load_config(path, AnyConfig))
             known = cache.membership
             # There may be thousands of gateways, and each learns the list from any replica that it knows.
-            if known.select_names(MemberState.REGISTERED) or addresses.isdisjoint(known.addresses):
+            awaits_member = known.select_names(MemberState.REGISTERED) and not membership.groups
+            if awaits_member or addresses.isdisjoint(known.addresses):
                 cache.adopt_membership(select_farm_members(membership, load_config(path, ConfigKind).farm_id))
         update_prometheus_targets(self.get_client_config_path(MONITORING_NAME).parent, membership)
 
@@ -256,7 +260,7 @@ class Deployment:
             fields = msgspec.structs.asdict(load_config(path, GatewayConfig))
         else:
             model = replace(self.specification.model, initial_weights=None, tensor_kinds=None)
-            fields = get_seed_fields(select_farm_members(self.specification.membership, row["farm_id"])) | {
+            fields = get_gateway_seed_fields(self.specification.membership, row["farm_id"]) | {
                 "tls": get_tls_files(directory),
                 "data_directory": directory / "data",
                 "model": model,

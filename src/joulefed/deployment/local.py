@@ -11,13 +11,19 @@ from pathlib import Path
 from typing import Any, Self
 from uuid import uuid4
 
-from joulefed.config import ClientConfig, ReplicaAddress, ReplicaConfig, get_seed_fields, save_config
+from joulefed.config import (
+    ClientConfig,
+    ReplicaAddress,
+    ReplicaConfig,
+    get_gateway_seed_fields,
+    get_seed_fields,
+    save_config,
+)
 from joulefed.deployment.certificates import Authority
 from joulefed.deployment.placement import place_replicas
 from joulefed.deployment.ports import reserve_ports
 from joulefed.errors import InputError, JoulefedError
 from joulefed.membership_cache import MembershipCache
-from joulefed.protocol.codec import select_farm_members
 from joulefed.protocol.identity import Role
 from joulefed.protocol.membership import MAX_MACHINE_COUNT
 from joulefed.protocol.settings import ModelSettings, RoundSettings
@@ -102,10 +108,9 @@ class LocalCluster:
     def issue_client_config(self, role: Role, name: str, farm_id: str = "") -> ClientConfig:
         output_directory = self.directory / "clients" / uuid4().hex
         tls = self.authority.issue_certificate(output_directory, role, name, farm_id=farm_id)
-        membership = self.seed_membership
         if farm_id:
-            membership = select_farm_members(membership, farm_id)
-        return ClientConfig(**get_seed_fields(membership), tls=tls)
+            return ClientConfig(**get_gateway_seed_fields(self.seed_membership, farm_id), tls=tls)
+        return ClientConfig(**get_seed_fields(self.seed_membership), tls=tls)
 
     def issue_gateway_config(self, farm_id: str, gateway_id: str) -> ClientConfig:
         return self.issue_client_config(Role.GATEWAY, gateway_id, farm_id)

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 
 from joulefed.errors import InputError, translate_errors
 from joulefed.protocol.membership import (
+    GROUP_SIZE,
     MAX_MACHINE_COUNT,
     Group,
     Member,
@@ -13,7 +14,6 @@ from joulefed.protocol.membership import (
     check_addresses,
 )
 
-GROUP_SIZE = 3
 MIN_GROUPED_REPLICA_COUNT = 2 * GROUP_SIZE
 VOTER_COUNT = 5  # So that no two failures stop more than one group.
 

@@ -7,9 +7,10 @@ from collections.abc import Sequence
 from urllib.parse import urlsplit
 
 from joulefed.config import ReplicaAddress
-from joulefed.deployment.placement import GROUP_SIZE, count_groups
+from joulefed.deployment.placement import count_groups
 from joulefed.errors import InputError, translate_errors
 from joulefed.protocol.membership import (
+    GROUP_SIZE,
     MAX_PARTITION_COUNT,
     REPLICA_NAME_PATTERN,
     Group,

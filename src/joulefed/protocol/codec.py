@@ -8,7 +8,7 @@ import msgspec
 from blake3 import blake3
 
 from joulefed.protocol.compatibility import convert_tolerantly, omit_trailing_defaults
-from joulefed.protocol.membership import Membership
+from joulefed.protocol.membership import GROUP_SIZE, Member, Membership, MemberState
 from joulefed.protocol.messages import Batch, Reply, Request
 
 _encoder = msgspec.msgpack.Encoder()
@@ -42,8 +42,20 @@ def compute_partition(farm_id: str, partition_count: int) -> int:
 
 
 def select_farm_members(membership: Membership, farm_id: str) -> Membership:
-    """Return the list for the gateways of `farm_id`. It has no groups, so every release can use it."""
-    return membership.select_partition(compute_partition(farm_id, membership.partition_count))
+    """Return the list for the gateways of `farm_id`. It has no groups, so every release can use it.
+
+    Some voters follow as registered members. A gateway asks those for a newer list if no other answers.
+    """
+    if not membership.groups:
+        return membership
+    replicas = membership.select_partition(compute_partition(farm_id, membership.partition_count))
+    names = replicas.owner_names
+    members = [Member(address) for address in replicas.addresses if address.name in names]
+    voters = [address for address in membership.addresses if address.name not in names]
+    members += [Member(address, MemberState.REGISTERED) for address in voters[:GROUP_SIZE]]
+    return Membership(
+        generation=membership.generation, partition_count=membership.partition_count, members=tuple(members)
+    )
 
 
 def rank_replicas(replica_names: Sequence[str], partition: int, partition_count: int) -> list[str]:

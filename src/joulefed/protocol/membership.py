@@ -17,7 +17,7 @@ and routing are the same with and without groups. A cluster with groups also sto
 from collections.abc import Collection, Sequence
 from enum import StrEnum
 from functools import lru_cache
-from itertools import combinations
+from itertools import combinations, starmap
 from typing import Annotated, Self
 
 import msgspec
@@ -29,6 +29,7 @@ from joulefed.protocol.settings import Settings
 
 MAX_REPLICA_COUNT = 7  # Of the voters, and of one group.
 MAX_MACHINE_COUNT = 30
+GROUP_SIZE = 3
 MAX_PARTITION_COUNT = 64
 MAX_PORT = 65535
 REPLICA_NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z"
@@ -71,6 +72,7 @@ class MemberState(StrEnum):
     ACTIVE = "active"  # It is in every list, and owns partitions.
     DRAINING = "draining"  # It is in the old list of the blobs.
     REMOVING = "removing"  # Only its etcd member is left.
+    HANDING_OVER = "handing_over"  # Only for a moving partition: it is in the old list, and still an owner.
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -94,6 +96,14 @@ class Group(Settings, frozen=True):
         return frozenset(address.name for address in self.replicas)
 
 
+class Move(msgspec.Struct, frozen=True):
+    """See `supervisor/members/moves.py`."""
+
+    partitions: tuple[int, ...]
+    target: Name | None  # A group, or else the voters.
+    is_copying: bool = False
+
+
 class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
     """The value of the metadata key `members`: where the replicas are, and how many partitions they have."""
 
@@ -104,11 +114,18 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
     certificates: frozenset[tuple[Name, Name]] = frozenset()  # (name, serial), from the requests for removal.
     revision_offset: Counter = 0  # The last revision of the SQLite store from which etcd was filled.
     groups: tuple[Group, ...] = ()
+    moves: tuple[Move, ...] = ()  # Only the first is in progress.
 
     @property
     def all_members(self) -> tuple[Member, ...]:
         """The replicas of the groups, in their order, and the voters."""
-        members = {address.name: Member(address) for group in self.groups for address in group.replicas}
+        members: dict[str, Member] = {}
+        for group in self.groups:
+            is_target = any(move.target == group.name for move in self.moves)
+            state = MemberState.ADDING if is_target else MemberState.REMOVING
+            for address in group.replicas:
+                if group.partitions or address.name not in members:
+                    members[address.name] = Member(address, MemberState.ACTIVE if group.partitions else state)
         members.update((member.name, member) for member in self.members)
         return tuple(members.values())
 
@@ -120,13 +137,13 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
     @property
     def owner_names(self) -> list[str]:
         """Of the members that may take a partition. There is at least one."""
-        return sorted(self.select_names(MemberState.ACTIVE))
+        return sorted(self.select_names(MemberState.ACTIVE, MemberState.HANDING_OVER))
 
     @property
     def storage_lists(self) -> tuple[frozenset[str], frozenset[str]]:
         """The old and the new list, which are equal between changes. A blob needs a majority of each."""
         return (
-            self.select_names(MemberState.ACTIVE, MemberState.DRAINING),
+            self.select_names(MemberState.ACTIVE, MemberState.DRAINING, MemberState.HANDING_OVER),
             self.select_names(MemberState.ACTIVE, MemberState.COPYING),
         )
 
@@ -154,12 +171,23 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
         """Return None if the voters store `partition`."""
         return next((group for group in self.groups if partition in group.partitions), None)
 
+    def get_group(self, name: str | None) -> Group | None:
+        return next((group for group in self.groups if group.name == name), None)
+
+    def find_move(self, partition: int) -> Move | None:
+        """Return the move that is in progress, if it includes `partition`."""
+        return self.moves[0] if self.moves and partition in self.moves[0].partitions else None
+
+    def list_target_replicas(self, move: Move) -> tuple[ReplicaAddress, ...]:
+        group = self.get_group(move.target)
+        return self.addresses if group is None else group.replicas
+
     def select_partition(self, partition: int) -> "Membership":
         """Return the list whose members are the replicas of `partition`, and which has no groups."""
-        return _select_group(self, self.find_group(partition)) if self.groups else self
+        return _select_partition(self, partition) if self.groups else self
 
     def list_partitions(self, name: str) -> list[int]:
-        """Return the partitions for which the replica `name` runs a worker."""
+        """Return the partitions that the replica `name` stores, or that are moving to it."""
         return [
             partition
             for partition in range(self.partition_count)
@@ -181,7 +209,8 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
     def count_tolerated_failures(self, ready_names: Collection[str]) -> int:
         """Return how many more of `ready_names` can fail. It is negative if they are no majority."""
         etcd_names = frozenset(address.name for address in self.addresses)
-        lists = (*self.storage_lists, etcd_names, *(group.replica_names for group in self.groups))
+        group_lists = (group.replica_names for group in self.groups if group.partitions)
+        lists = (*self.storage_lists, etcd_names, *group_lists)
         return min(len(names.intersection(ready_names)) - len(names) // 2 - 1 for names in lists)
 
     def build_split(self, partition_count: int) -> Self:
@@ -198,10 +227,19 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
         return replace(self, generation=self.generation + 1, **changes)
 
 
-@lru_cache(maxsize=2 * MAX_MACHINE_COUNT)
-def _select_group(membership: Membership, group: Group | None) -> Membership:
-    members = membership.members if group is None else tuple(map(Member, group.replicas))
-    return replace(membership, members=members, groups=())
+@lru_cache(maxsize=2 * MAX_PARTITION_COUNT)
+def _select_partition(membership: Membership, partition: int) -> Membership:
+    group = membership.find_group(partition)
+    source = membership.addresses if group is None else group.replicas
+    states = dict.fromkeys(source, MemberState.ACTIVE)
+    move = membership.find_move(partition)
+    if move is not None:
+        target = membership.list_target_replicas(move)
+        joining_state = MemberState.COPYING if move.is_copying else MemberState.ADDING
+        states |= {address: joining_state for address in target if address not in source}
+        if move.is_copying:
+            states |= {address: MemberState.HANDING_OVER for address in source if address not in target}
+    return replace(membership, members=tuple(starmap(Member, states.items())), groups=(), moves=())
 
 
 def check_groups(groups: Sequence[Group], voters: Sequence[ReplicaAddress], partition_count: int) -> None:
@@ -215,7 +253,8 @@ def check_groups(groups: Sequence[Group], voters: Sequence[ReplicaAddress], part
         if len(group.replica_names) < len(group.replicas):
             raise ValueError(f"group {group.name} lists a replica twice")
     addresses = dict.fromkeys([*voters, *(address for group in groups for address in group.replicas)])
-    check_addresses(list(addresses), partition_count, MAX_MACHINE_COUNT)
+    # A replacement briefly exceeds the limit, and an abandoned one is removed only after the next.
+    check_addresses(list(addresses), partition_count, MAX_MACHINE_COUNT + GROUP_SIZE)
 
 
 def check_addresses(

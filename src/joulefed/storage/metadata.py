@@ -74,8 +74,20 @@ def get_epoch_key(group: Group | None) -> str:
 
 def list_epoch_keys(membership: Membership | None, partition: int) -> list[str]:
     """Return the keys that change whenever a counted copy of a blob of `partition` may have become void."""
-    group = None if membership is None else membership.find_group(partition)
-    return [EPOCH_KEY] if group is None else [get_epoch_key(group), MEMBERS_KEY]
+    if membership is None or not membership.groups:
+        return [EPOCH_KEY]
+    keys = [get_epoch_key(membership.find_group(partition)), MEMBERS_KEY]
+    return keys + list_target_epoch_keys(membership) if membership.find_move(partition) else keys
+
+
+def list_target_epoch_keys(membership: Membership) -> list[str]:
+    """Return the epoch of the target of the move that is in progress, if there is one."""
+    return [get_epoch_key(membership.get_group(move.target)) for move in membership.moves[:1]]
+
+
+def list_group_epoch_keys(membership: Membership, name: str) -> list[str]:
+    """Return the epochs of the groups of the replica `name`."""
+    return [get_epoch_key(group) for group in membership.groups if name in group.replica_names]
 
 
 async def increment_epoch(store: MetadataStore, key: str = EPOCH_KEY) -> None:

@@ -99,7 +99,7 @@ PLANTED_BUGS = [
     (gate, "has_current_voters", keep_data_of_any_voter),
     (gate, "_select_comparable_positions", compare_every_disk),
     (gate, "_has_log_of", lambda *_: True),
-    (steps, "_select_copied", count_ready_replicas_as_copied),
+    (steps, "select_copied", count_ready_replicas_as_copied),
     (Membership, "has_storage_majority", store_on_the_old_list_only),
 ]
 

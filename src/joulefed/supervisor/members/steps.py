@@ -77,7 +77,7 @@ def begin_removal(membership: Membership, name: str, reports: Reports) -> Member
     if may_vote and len(remaining_names) < 2:
         # If only the leaving one of two etcd members learns that its removal committed, the other is stuck.
         raise InputError(f"removing {name} would leave fewer than two replicas: add another one first")
-    if not is_majority(ready_names := _select_copied(reports, 0) & remaining_names, remaining_names):
+    if not is_majority(ready_names := select_copied(reports, 0) & remaining_names, remaining_names):
         raise InputError(
             f"removing {name} would lose the majority: {len(ready_names)} of the other "
             f"{len(remaining_names)} replicas are ready"
@@ -90,7 +90,7 @@ def begin_removal(membership: Membership, name: str, reports: Reports) -> Member
 def choose_next_step(membership: Membership, reports: Reports) -> Membership | None:
     """Return the next generation, if it is due. Before one that deletes a member, its etcd member must go."""
     member, new_list = membership.changing_member, membership.storage_lists[1]
-    ready_names, copied_names = _select_copied(reports, 0), _select_copied(reports, membership.generation)
+    ready_names, copied_names = select_copied(reports, 0), select_copied(reports, membership.generation)
     if member is not None and member.state is MemberState.DRAINING and not is_majority(ready_names, new_list):
         return _set_state(membership, member.name, MemberState.ACTIVE)  # Commits need it after all.
     if not is_stored_on_majority(membership, reports):
@@ -129,7 +129,7 @@ def is_stored_on_majority(membership: Membership, reports: Reports) -> bool:
     return is_majority(names, membership.owner_names)
 
 
-def _select_copied(reports: Reports, generation: int) -> set[str]:
+def select_copied(reports: Reports, generation: int) -> set[str]:
     return {name for name, report in reports.items() if report.copied_generation >= generation}
 
 
