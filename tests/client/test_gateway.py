@@ -82,6 +82,7 @@ async def test_requests_are_resent_once_to_the_backup_with_older_reports(connect
     assert [request.check_ins[0].age_s > CHECK_INS.check_ins[0].age_s for request in successor.requests] == [
         True
     ] * 5
+    assert all(request.check_ins[0].waited_s > 0 for request in successor.requests)
     assert len(successor.streams) == 1
 
 

@@ -307,6 +307,8 @@ def _describe_exchange(request: Request, size_bytes: int, now_s: float) -> Excha
 def _add_report_age(request: Request, elapsed_s: float) -> Request:
     if not isinstance(request, messages.CheckIns):
         return request
-    return replace(
-        request, check_ins=[replace(item, age_s=item.age_s + elapsed_s) for item in request.check_ins]
-    )
+    check_ins = [
+        replace(item, age_s=item.age_s + elapsed_s, waited_s=item.waited_s + elapsed_s)
+        for item in request.check_ins
+    ]
+    return replace(request, check_ins=check_ins)

@@ -217,6 +217,16 @@ def test_silence_refuses_check_ins_until_a_repeated_report_is_answered():
     assert driver.take_report(62.0).sequence == first.sequence + 1
 
 
+def test_silence_since_the_announcement_turns_away_only_sensors_with_another_gateway():
+    driver = Driver(opens_at_s=20.0)
+    driver.take_report(0.0)
+    assert driver.check_in(34.0).reason is DecisionReason.AWAITING_PLAN
+    with pytest.raises(UnavailableError, match="unreachable"):
+        driver.check_in(34.0, sensor_id="b", goodput_bps={"gateway": 1e6, "sibling": 1e6})
+    with pytest.raises(UnavailableError, match="unreachable"):
+        driver.check_in(36.0, sensor_id="c")
+
+
 def test_offer_is_handed_over_in_the_first_reply_and_reported_once():
     driver = start_with_offers(OFFER)
     job = Decision(Mode.OFFLOAD, DecisionReason.FASTEST, "gateway", 1.0, 5.97, 0.0)

@@ -177,7 +177,7 @@ class RoundCore:
             return self._postpone_check_in(report, now_s)
         if offer and has_profile and (job := self._use_offer(offer, report, now_s)):
             return job
-        if error := self._find_backhaul_error(exchange, now_s):
+        if error := self._find_backhaul_error(exchange, report, now_s):
             relay.forget_sensor(sensor_id)
             raise UnavailableError(error)
         if not has_profile:
@@ -357,9 +357,13 @@ class RoundCore:
     def _is_round_open(self, now_s: float) -> bool:
         return self.view.is_open(self.view.status.round_id, now_s)
 
-    def _find_backhaul_error(self, exchange: Exchange | None, now_s: float) -> str | None:
+    def _find_backhaul_error(self, exchange: Exchange | None, report: CheckIn, now_s: float) -> str | None:
         if exchange and (exchange.decision or exchange.error):
             return exchange.error
+        # A sensor without another gateway would only sleep longer, so its timeout starts at the opening.
+        is_early = self._is_round_open(now_s) and now_s < self.view.opens_at_s + self._timeout_s
+        if is_early and len(report.goodput_bps) <= 1:
+            return None
         return "the coordinator is unreachable" if self.is_backhaul_down(now_s) else None
 
     def _record_job_models(self, reply: Decisions) -> None:
