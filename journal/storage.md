@@ -44,8 +44,8 @@ etcd orders them. A swap returns every key in the same round trip, so a commit n
 - Each replica has a backlog of at most 32 writes or 64 MiB. Cancelling the oldest write was considered and
   dropped: it closes the TLS connection, which makes a slow peer slower. A thread cannot be cancelled either, so
   a local write stays in the backlog until its fsync returns.
-- The write timeout is twice the last write's duration, between 2 and 8 s. With a fixed 2 s, one dead replica
-  and one slow disk would never commit.
+- The write timeout is 8 s. With a fixed 2 s, one dead replica and one slow disk would never commit. Twice the last
+  write's duration, from 2 s on, still cost [healthy owners their partitions](overload-at-full-size.md) when a storm began.
 - A read asks the next replica after 0.2 s and remembers the peer that answered. Otherwise a paused peer would
   cost a replay 0.2 s per segment.
 - An etcd request times out after 1 s and carries the `hasleader` header. etcd drops a proposal that it forwarded

@@ -80,7 +80,6 @@ class Replica:
 async def replicas(tmp_path: Path, monkeypatch) -> AsyncIterator[list[Replica]]:
     for name in ("REPAIR_INTERVAL_S", "IN_FLIGHT_DELAY_S", "SCRUB_INTERVAL_S", "MIN_SCRUB_SLEEP_S"):
         monkeypatch.setattr(repair, name, 0.01)
-    monkeypatch.setattr(replication, "MIN_WRITE_TIMEOUT_S", replication.MAX_WRITE_TIMEOUT_S)
     monkeypatch.setattr("joulefed.runtime.retries.RETRY_INTERVAL_S", 0.01)
     replace_file = blobs.replace_file
 
@@ -184,7 +183,7 @@ async def test_write_with_one_copy_fails_and_names_both_causes(replicas, hedge_d
 
 
 async def test_write_times_out_when_both_peers_are_paused(replicas, monkeypatch):
-    monkeypatch.setattr(replication, "MIN_WRITE_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(replication, "WRITE_TIMEOUT_S", 0.1)
     for replica in replicas[1:]:
         replica.server_running.clear()
     with pytest.raises(UnavailableError, match="no majority"):
@@ -369,14 +368,22 @@ async def test_malformed_peer_request_is_refused_and_stores_nothing(replicas, me
     assert not replicas[1].config.data_directory.exists()
 
 
-async def test_repair_waits_for_the_end_of_a_round(replicas):
+@pytest.mark.parametrize("busy_index", [0, 1], ids=["own", "peer"])
+@pytest.mark.parametrize("does_round_end", [True, False])
+async def test_repair_waits_for_the_end_of_a_round_or_its_limit(
+    replicas, monkeypatch, busy_index, does_round_end
+):
     is_round_active = Mock(return_value=True)
-    repair_task = asyncio.create_task(replicas[0].store.run_repair(is_round_active))
-    await wait_until(lambda: is_round_active.called)
-    ref, call_count = store_blob(replicas[1:], 1, b"data"), is_round_active.call_count
+    replicas[busy_index].store._local.is_round_active = is_round_active
+    repair_task = asyncio.create_task(replicas[0].store._repairer.run_anti_entropy())
+    await wait_until(lambda: is_round_active.call_count > 1)
+    ref, call_count = store_blob(replicas[1:2], 1, b"data"), is_round_active.call_count
     await wait_until(lambda: is_round_active.call_count > call_count + 5)
     assert not replicas[0].has_blob(ref)
-    is_round_active.return_value = False
+    if does_round_end:
+        is_round_active.return_value = False
+    else:
+        monkeypatch.setattr(repair, "MAX_ROUND_DELAY_S", 0.0)
     await wait_until(lambda: replicas[0].has_blob(ref))
     repair_task.cancel()
 

@@ -5,6 +5,7 @@ one round follows another without a gap.
 """
 
 import asyncio
+import math
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Collection, Iterable, Sequence
@@ -56,6 +57,7 @@ class Repairer:
         self._peer_set = peer_set
         self._has_differences = True  # Whether a peer may have blobs that this replica lacks.
         self._throttled_until_s = 0.0
+        self._postponed_at_s = math.inf
         self._scrub_delay_s = 0.0
         self._skipped_errors: tuple[type[UnavailableError], ...] = ()  # Of peers, during the catch-up.
 
@@ -81,10 +83,19 @@ class Repairer:
             comparisons: dict[PeerReplica, _Comparison] = defaultdict(lambda: _Comparison(0, {}))
             restart_at_s = time.monotonic() + FULL_COMPARISON_INTERVAL_S
             while time.monotonic() < restart_at_s:
-                self._has_differences = False
+                self._has_differences = is_postponed = False
                 for peer in self._get_peers():
                     with suppress(UnavailableError):
-                        comparisons[peer] = await self._copy_missing_blobs(peer, comparisons[peer])
+                        listing = await self._list_rounds(peer)
+                        if listing.is_round_active and self._postpone_comparison():
+                            is_postponed = True  # Only the owner knows that gateways are still fetching.
+                        else:
+                            previous = comparisons[peer]
+                            comparisons[peer] = await self._copy_missing_blobs(
+                                peer, listing.round_ids, previous
+                            )
+                if not is_postponed:
+                    self._postponed_at_s = math.inf
                 await self._wait_for_comparison()
 
     async def run_scrub(self) -> None:
@@ -100,15 +111,17 @@ class Repairer:
 
     async def _wait_for_comparison(self) -> None:
         deadline_s = time.monotonic() + MAX_REPAIR_INTERVAL_S
-        is_postponed = False
-        while time.monotonic() < deadline_s:
+        while True:
             await asyncio.sleep(REPAIR_INTERVAL_S)
-            if self._local.is_round_active():
-                if not is_postponed:
-                    deadline_s = time.monotonic() + MAX_ROUND_DELAY_S
-                self._has_differences = is_postponed = True
-            elif self._has_differences:
+            is_postponed = self._local.is_round_active() and self._postpone_comparison()
+            if not is_postponed and (self._has_differences or time.monotonic() >= deadline_s):
                 return
+
+    def _postpone_comparison(self) -> bool:
+        """Return False once the comparison has waited too long."""
+        self._has_differences = True
+        self._postponed_at_s = min(self._postponed_at_s, time.monotonic())
+        return time.monotonic() < self._postponed_at_s + MAX_ROUND_DELAY_S
 
     def _get_peers(self) -> list[PeerReplica]:
         return self._peer_set.get_peers()[::-1]  # The likely owner is the busiest.
@@ -172,9 +185,10 @@ class Repairer:
             raise UnavailableError("; ".join(map(str, errors.values())))
         return {source: listings[source] for peer in peers for source in listings if source.name == peer.name}
 
-    async def _copy_missing_blobs(self, peer: PeerReplica, previous: _Comparison) -> _Comparison:
+    async def _copy_missing_blobs(
+        self, peer: PeerReplica, peer_round_ids: list[int], previous: _Comparison
+    ) -> _Comparison:
         """Copy what only `peer` lists, in the rounds that may have changed since `previous`."""
-        peer_round_ids = (await self._list_rounds(peer)).round_ids
         times_ns = await self._local.read_modification_times()
         recent_round_ids = [round_id for round_id in peer_round_ids if round_id >= previous.first_round_id]
         modified_round_ids = [

@@ -23,8 +23,8 @@ from joulefed.storage.peer_replica import MIN_TRANSFER_BYTES_PER_S, PeerReplica,
 from joulefed.storage.refs import LOG_KINDS, BlobKind, BlobRef
 from joulefed.storage.repair import Repairer
 
-MIN_WRITE_TIMEOUT_S = 2.0
-MAX_WRITE_TIMEOUT_S = 8.0
+# An owner that times out gives up its partition. If its peers are only busy, a successor would need them too.
+WRITE_TIMEOUT_S = 8.0
 HEDGE_FACTOR = 2.5  # Of the last write's duration.
 AVOIDANCE_PERIOD_S = 10.0  # A replica that has lost to a hedge is asked last, so it delays only one write.
 RECENT_REF_COUNT = 16  # The retry of a failed commit can write the same blobs again.
@@ -52,7 +52,6 @@ class ReplicatedBlobStore:
         self._peer_api = PeerApi(self._local)
         self._repairer = Repairer(self._local, self._peer_set)
         self._writes = BackgroundTasks()
-        self._last_write_duration_s = 0.0
         self._hedged_duration_s = 0.0  # Of the last write that asked only a majority at first.
         self._avoided_until_s: dict[str, float] = {}  # By replica name.
         # Of the log blobs that this worker has stored on a majority, which need not include its own disk.
@@ -69,22 +68,12 @@ class ReplicatedBlobStore:
         continues; otherwise repair fetches the blob.
         """
         ref = BlobRef(self._local.partition, kind, round_id, digest or await compute_digest_async(data))
-        # The timeout follows the last duration, so that a majority of slow disks still makes progress.
-        timeout_s = min(max(MIN_WRITE_TIMEOUT_S, 2 * self._last_write_duration_s), MAX_WRITE_TIMEOUT_S)
-        peers = self._peer_set.get_peers()
-        if 0 < sum(peer.is_failing for peer in peers) <= len(peers) // 2:
-            timeout_s = MAX_WRITE_TIMEOUT_S  # The survivors are busy, and a successor would need them too.
-        timeout_s += len(data) / MIN_TRANSFER_BYTES_PER_S
-        started_at_s = time.monotonic()
+        timeout_s = WRITE_TIMEOUT_S + len(data) / MIN_TRANSFER_BYTES_PER_S
         try:
             async with limit_wait(timeout_s):
                 await self._write_copies(ref, data, timeout_s, hedge_delay_s)
         except TimeoutError as error:
             raise UnavailableError(f"no majority stored the {kind} within {timeout_s:.1f} s") from error
-        finally:
-            # An empty blob does not show that a link has become faster.
-            min_duration_s = 0.0 if data else self._last_write_duration_s
-            self._last_write_duration_s = max(time.monotonic() - started_at_s, min_duration_s)
         self._record_write(ref, len(data))
         return ref
 
