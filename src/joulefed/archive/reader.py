@@ -139,7 +139,8 @@ async def explain_sensor_in_round(
     if archived.summary.kind is not RoundKind.TRAINING:
         raise InputError(f"round {_describe_republication(archived.summary)}")
     query, now_s = SensorQuery(sensor_id, farm_id), opened_at_s + archived.summary.close_delay_s
-    parts = (explain_sensors(partition, query, archived.settings, now_s) for partition in partitions)
+    names = {outcome.model_id: outcome.name for outcome in archived.summary.models if outcome.quorum}
+    parts = (explain_sensors(partition, query, archived.settings, now_s, names) for partition in partitions)
     if not (matches := [match for part in parts for match in part.sensors]):
         raise InputError(f"round {round_id} has no record of sensor {sensor_id!r}")
     sensor = select_sensor(sensor_id, matches)

@@ -130,7 +130,7 @@ async def _keep_earlier_versions(read_blob: BlobReader, view: View, directory: P
         if not (directory / MANIFEST_FILE_NAME).exists():
             return view
         _raise_unless_damage(error.__cause__)
-    retentions = {}
+    control = view.control
     for model_id, model in view.control.models.items():
         current = view.control.get_retention(model_id)
         kept = Retention(0, model.first_version)  # Without a manifest, only the files can tell.
@@ -141,8 +141,10 @@ async def _keep_earlier_versions(read_blob: BlobReader, view: View, directory: P
             if kept == current:
                 continue
             await _require_overlap(read_blob, view, model, previous.round.models[model_id].version, directory)
-        retentions[model_id] = await _omit_lost_versions(read_blob, view, model, kept, directory)
-    return replace(view, control=view.control.replace_retentions(retentions)) if retentions else view
+        control = control.replace_retention(
+            model_id, await _omit_lost_versions(read_blob, view, model, kept, directory)
+        )
+    return replace(view, control=control)
 
 
 async def _require_overlap(

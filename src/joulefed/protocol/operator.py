@@ -562,6 +562,7 @@ class SensorExplanation(Result, frozen=True, kw_only=True):
     summary: str = ""  # The sensor's state, in sentences.
     notes: tuple[str, ...] = ()  # Its earlier decision and its learned cost, in sentences.
     battery: BatteryStatus | None = None
+    model_name: str | None = None  # Of its job, if the cluster has several models.
 
 
 class SensorList(Result, frozen=True):

@@ -42,8 +42,8 @@ class LocalReplica:
         self._is_measured = False
         self._disk_space: DiskSpace | None = None
         self._backlog = Backlog(name)
-        self._retention_floors = dict.fromkeys(BlobKind, 0)
-        self._deleted_floors = dict.fromkeys(BlobKind, 0)
+        self._retention_floors: dict[BlobKind, int] = {}
+        self._deleted_floors: dict[BlobKind, int] = {}
         self._writes = BackgroundTasks()
         self._pending_refs: set[BlobRef] = set()  # Concurrent writes of one blob would each find it new.
         # Separate pools, so that reads from the page cache do not queue behind slow fsyncs.
@@ -78,12 +78,12 @@ class LocalReplica:
         return {ref.round_id for ref in self._store.corrupt_refs.copy()}
 
     def is_retained(self, ref: BlobRef) -> bool:
-        return ref.round_id >= self._retention_floors[ref.kind]
+        return ref.round_id >= self._retention_floors.get(ref.kind, 0)
 
     async def set_retention_floor(self, kinds: Collection[BlobKind], floor_round_id: int) -> None:
         """After a failure or a cancellation, the next call deletes the remainder."""
         self._retention_floors.update(dict.fromkeys(kinds, floor_round_id))
-        previous_floor = min((self._deleted_floors[kind] for kind in kinds), default=floor_round_id)
+        previous_floor = min((self._deleted_floors.get(kind, 0) for kind in kinds), default=floor_round_id)
         if previous_floor < floor_round_id:
             for round_id in await self.list_round_ids():
                 if previous_floor <= round_id < floor_round_id:

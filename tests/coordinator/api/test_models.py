@@ -32,6 +32,7 @@ from joulefed.protocol.settings import MAX_PARAMETER_COUNT, ModelSettings
 from tests.support.in_process_cli import run_in_process
 from tests.support.live_cluster import create_cluster, wait_for_phase
 from tests.support.messages import CONNECT, GATEWAY_PROFILE, build_check_ins
+from tests.support.waiting import wait_until
 
 TRAINER = "tests.support.drifting_trainer:DriftingTrainer"
 SENSOR_IDS = [f"s{number}" for number in range(12)]
@@ -170,6 +171,7 @@ async def check_round_of_two_models(farm):
         gateway.send_request(FetchModel(1, base_id=base.version_id, hold_s=60, other_models=others))
     )
     assert await farm.publish_batches([first, second]) == {"default": 2, "new": 1}
+    assert (await farm.operator.explain_sensor(second.members[0].sensor_id)).model_name == "new"
     (step,) = (await held).other_models
     weights = np.frombuffer(other_base.values, "<f4").reshape(8, 128).copy()
     add_whole_step(weights, step.steps)
@@ -187,9 +189,15 @@ async def test_backup_keeps_pruned_versions_and_a_restore_renumbers_every_model(
     await farm.run_command("model", "prune", "--before", 2, "--name", "frost")
     with pytest.raises(InputError, match="pruned"):
         await farm.operator.fetch_model(1, "frost")
+    (name, config), *_ = farm.cluster.replica_configs.items()
+
+    def list_kinds():
+        return sorted(path.stem for path in config.data_directory.glob("blobs/0/*/model*"))
+
     await farm.add_model("deleted")
     await farm.run_command("model", "retire", "deleted")
     await farm.run_command("model", "prune", "--before", 1, "--name", "deleted")
+    await wait_until(lambda: list_kinds() == ["model", "model", "model-1"], timeout_s=30)
     await farm.add_model("late")  # No round has recorded it.
     await write_backup(farm.operator, tmp_path / "backup")
     expected = {
@@ -197,7 +205,6 @@ async def test_backup_keeps_pruned_versions_and_a_restore_renumbers_every_model(
     }
     revision = (await farm.fetch_terms()).catalog_revision
 
-    (name, config), *_ = farm.cluster.replica_configs.items()
     farm.cluster.kill_replica(name)
     config.data_directory.rename(tmp_path / "lost")
     await asyncio.to_thread(restore_replica, config, tmp_path / "backup")

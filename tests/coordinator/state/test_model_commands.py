@@ -1,5 +1,8 @@
 """The operator's changes to the models, and which models a round trains."""
 
+import pickle
+
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -17,6 +20,8 @@ from joulefed.protocol.models import MAX_MODEL_COUNT, Comparison, Trial, get_mod
 from joulefed.protocol.operator import NewModel
 from joulefed.protocol.settings import ModelSettings
 from joulefed.protocol.training import TrainingState
+from joulefed.storage.blobs import parse_file_name
+from joulefed.storage.refs import FILE_NAME_PATTERN, BlobKind, BlobRef, get_model_kind
 from tests.support.memory_log import MemoryLog
 
 SMALL_MODEL = ModelSettings(trainer="frost:create", parameter_count=64, block_size=16)
@@ -134,14 +139,12 @@ def test_specifications_beyond_the_size_limit_are_refused_until_a_retired_model_
         run_command(log, model_commands.promote_model, "m0")
 
 
-def test_blobs_are_deleted_only_before_the_round_that_every_model_needs():
-    log = MemoryLog()
-    log.entry = replace(log.entry, round_id=5)
-    add_model(log, "new")
-    run_command(log, model_commands.prune_versions, 0, Retention(9, 8))
-    assert (log.control.pruned_round_id, log.control.get_retention(0)) == (5, (9, 8))
-    run_command(log, model_commands.prune_versions, 1, Retention(12, 4))
-    assert log.control.pruned_round_id == 9
+def test_blob_kind_of_an_added_model_survives_every_encoding():
+    ref = BlobRef(0, get_model_kind(17), 5, "0" * 64)
+    assert FILE_NAME_PATTERN.fullmatch(ref.file_name) and parse_file_name(0, 5, ref.file_name) == ref
+    assert pickle.loads(pickle.dumps(ref)) == msgspec.msgpack.decode(encode_stored(ref), type=BlobRef) == ref
+    with pytest.raises(ValueError, match="model-0"):
+        BlobKind("model-0")
 
 
 def test_shared_settings_change_for_all_models_and_the_others_for_one():
@@ -176,6 +179,16 @@ async def test_model_with_a_longer_period_is_due_until_it_publishes_and_idle_per
     assert (log.entry.round_id, log.entry.is_skipping, log.entry.next_open_at_s) == (3, True, 3600)
     log.open_round()
     assert (log.entry.round_id, log.entry.is_skipping, list(log.entry.due_models)) == (4, False, [1])
+
+
+def test_candidate_yields_to_a_serving_model_unless_its_priority_is_higher():
+    log = MemoryLog()
+    add_model(log, "equal")
+    add_model(log, "higher", priority=1)
+    log.open_round()
+    quotas = sorted(log.entry.build_spec().models, key=lambda quota: -quota.priority)
+    assert [quota.model_id for quota in quotas] == [2, 0, 1]
+    assert len({quota.priority for quota in quotas}) == 3
 
 
 def test_model_that_ends_a_rest_first_trains_when_the_sensors_wake():

@@ -6,7 +6,7 @@ import typer
 
 from joulefed.cli.connection import call_cluster
 from joulefed.cli.model_options import NameOption
-from joulefed.cli.output import ConfigOption, JsonOption, print_notes, print_outcome
+from joulefed.cli.output import ConfigOption, JsonOption, print_outcome
 from joulefed.protocol.models import DEFAULT_MODEL_NAME
 
 
@@ -19,5 +19,3 @@ def run_command(
     """Delete the weights of old versions from every replica. This cannot be undone."""
     status = call_cluster(config, lambda client: client.prune_models(before, name))
     print_outcome(status, as_json, f"The replicas are deleting the versions before {before}.")
-    if len(status.models) > 1:
-        print_notes(["disk space is freed only up to the oldest round that any model's versions need"])

@@ -11,7 +11,7 @@ from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.protocol.training import TrainingState
 from joulefed.storage.refs import BlobRef
 
-DELETED_ROUND_ID = 2**62  # The `needed_round_id` of a retired model whose versions are all pruned.
+DELETED_ROUND_ID = 2**62  # The `pruned_round_id` of a retired model whose versions are all pruned.
 
 
 class Retention(NamedTuple):
@@ -28,7 +28,6 @@ class ModelUse(msgspec.Struct, frozen=True, kw_only=True):
     trial: Trial | None = None  # It limits the farms that train a candidate.
     promotion_number: int = 0  # Of a serving model: the catalog's revision when it began to serve.
     predecessor_id: int | None = None  # The model that served before it, and does again after a demotion.
-    needed_round_id: int = 0  # None of its unpruned versions needs a blob of an earlier round.
 
 
 class ModelEntry(msgspec.Struct, frozen=True, kw_only=True):
@@ -39,6 +38,7 @@ class ModelEntry(msgspec.Struct, frozen=True, kw_only=True):
     specification: ModelSettings
     settings: RoundSettings
     use: ModelUse = ModelUse()
+    pruned_round_id: int = 0  # Its blobs of earlier rounds are deleted.
     oldest_version: int = 0  # Earlier ones are pruned, or never existed.
     label_kind: str = DEFAULT_LABEL_KIND
     # The rest is recorded only for an added model, whose trainer the replicas never import.
@@ -57,7 +57,7 @@ class ModelEntry(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def is_deleted(self) -> bool:
-        return self.use.needed_round_id == DELETED_ROUND_ID
+        return self.pruned_round_id == DELETED_ROUND_ID
 
     @property
     def trial(self) -> Trial | None:

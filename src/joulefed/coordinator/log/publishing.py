@@ -44,7 +44,7 @@ class Publisher:
         model = await self._readers[state.model_id].build_successor(
             state.blob, sums, table, entry.settings.precision_bits, entry.round_id
         )
-        blob = await self._blobs.write_to_majority(BlobKind.MODEL, entry.round_id, encode_stored(model))
+        blob = await self._blobs.write_to_majority(state.blob.kind, entry.round_id, encode_stored(model))
         return replace(state, version=model.version, blob=blob, trained_at_s=entry.opened_at_s)
 
     async def commit_outcome(
@@ -93,7 +93,7 @@ class Publisher:
         else:
             training = replace(training, last_copy=(new_version, version))
         model = Model(round_id=round_id, version=new_version, layout=source.layout, values=weights.tobytes())
-        blob = await self._blobs.write_to_majority(BlobKind.MODEL, round_id, encode_stored(model))
+        blob = await self._blobs.write_to_majority(state.blob.kind, round_id, encode_stored(model))
         now_s = self._tracker.clock.get_time()
         entry = view.round.replace_models(replace(state, version=new_version, blob=blob, training=training))
         entry = replace(

@@ -24,7 +24,7 @@ from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.protocol.speed import SlowReplica
 from joulefed.protocol.training import TrainingState
 from joulefed.storage.metadata import Snapshot, list_epoch_keys, parse_membership
-from joulefed.storage.refs import LOG_TIERS, BlobKind, BlobRef
+from joulefed.storage.refs import LOG_TIERS, BlobRef, get_model_kind
 from joulefed.storage.slow_replicas import parse_slow_states
 
 ROUND_KEY = "round"
@@ -91,6 +91,7 @@ class RoundEntry(Stored, frozen=True, kw_only=True, dict=True):
     training: TrainingState = TrainingState()
     trained_at_s: float = -math.inf
     added_models: tuple[ModelState, ...] = ()
+    candidate_ids: frozenset[int] = frozenset()  # Due models that yield to serving ones of equal priority.
     is_skipping: bool = False  # No model was due at the last scheduled opening.
 
     @cached_property
@@ -145,7 +146,7 @@ class RoundEntry(Stored, frozen=True, kw_only=True, dict=True):
             ModelQuota(
                 state.model_id,
                 state.quorum,
-                state.settings.priority,
+                2 * state.settings.priority - (state.model_id in self.candidate_ids),
                 state.parameter_count,
                 state.settings.lowest_quorum < state.settings.quorum,
             )
@@ -189,7 +190,7 @@ class Control(Stored, frozen=True, kw_only=True, dict=True):
     is_paused: bool
     revoked_serials: frozenset[str] = frozenset()
     replica_expiries_unix_s: frozenset[int] = frozenset()  # At each, etcd's connections are closed.
-    pruned_round_id: int = 0  # Models of earlier rounds are deleted.
+    pruned_round_id: int = 0  # Model 0's blobs of earlier rounds are deleted.
     oldest_version: int = 0  # Earlier ones are pruned, although this one may need their steps.
     restored_round_id: int = 0  # A restore may have dropped receipts of earlier rounds.
     restored_at_s: float = -math.inf  # An earlier measurement may omit jobs that the restore has dropped.
@@ -217,6 +218,7 @@ class Control(Stored, frozen=True, kw_only=True, dict=True):
             specification=self.model,
             settings=self.settings,
             use=self.use,
+            pruned_round_id=self.pruned_round_id,
             oldest_version=self.oldest_version,
         )
         return {model.model_id: model for model in (first, *self.added_models)}
@@ -232,20 +234,13 @@ class Control(Stored, frozen=True, kw_only=True, dict=True):
 
     def get_retention(self, model_id: int) -> Retention:
         model = self.models[model_id]
-        return Retention(max(model.use.needed_round_id, self.pruned_round_id), model.oldest_version)
+        return Retention(model.pruned_round_id, model.oldest_version)
 
-    def replace_retentions(self, changes: Mapping[int, Retention]) -> "Control":
-        """Blobs are deleted by their round, so only those that precede every model's retention can go."""
-        retentions = {
-            model_id: changes.get(model_id) or self.get_retention(model_id) for model_id in self.models
-        }
-        models = (
-            replace(model, use=replace(model.use, needed_round_id=round_id), oldest_version=oldest_version)
-            for model, (round_id, oldest_version) in zip(
-                self.models.values(), retentions.values(), strict=True
-            )
+    def replace_retention(self, model_id: int, retention: Retention) -> "Control":
+        round_id, version = retention
+        return self.replace_models(
+            replace(self.models[model_id], pruned_round_id=round_id, oldest_version=version)
         )
-        return replace(self.replace_models(*models), pruned_round_id=min(retentions.values()).round_id)
 
     def replace_models(self, *models: ModelEntry) -> "Control":
         """Return this value with `models` replaced or added."""
@@ -254,6 +249,7 @@ class Control(Stored, frozen=True, kw_only=True, dict=True):
             self,
             settings=first.settings,
             use=first.use,
+            pruned_round_id=first.pruned_round_id,
             oldest_version=first.oldest_version,
             added_models=tuple(added),
         )
@@ -386,7 +382,10 @@ class View(Stored, frozen=True, kw_only=True):
         for kinds, floor in zip(LOG_TIERS, self.heads[ref.partition].get_floors(), strict=True):
             if ref.kind in kinds:
                 return ref.round_id < floor
-        return ref.kind is BlobKind.MODEL and ref.round_id < self.control.pruned_round_id
+        return any(
+            ref.kind == get_model_kind(model_id) and ref.round_id < model.pruned_round_id
+            for model_id, model in self.control.models.items()
+        )
 
     def sum_counts(self, model_id: int | None = None) -> Counts:
         """Return the newest round's counts over all partitions: of one model, or else of all."""

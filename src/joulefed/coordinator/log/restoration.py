@@ -111,7 +111,7 @@ async def _store_numbered_round(
             model = replace(
                 await read_model(blobs.read_blob, state.blob), round_id=round_id, version=round_id
             )
-            blob = await blobs.write_to_majority(BlobKind.MODEL, round_id, encode_stored(model))
+            blob = await blobs.write_to_majority(state.blob.kind, round_id, encode_stored(model))
             source_versions[model_id] = state.version
         entry = entry.replace_models(replace(state, version=round_id, blob=blob))
     summary = summarize_republication(entry, view.control, RoundKind.RESTORE, source_versions)

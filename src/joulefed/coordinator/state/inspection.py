@@ -1,7 +1,7 @@
 """Summaries of a partition's farms and sensors for the operator. No I/O."""
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import islice
 
 import numpy as np
@@ -15,7 +15,7 @@ from joulefed.coordinator.state.batteries import (
     find_silent_sensors,
 )
 from joulefed.coordinator.state.catalog import list_gateway_models
-from joulefed.coordinator.state.explanations import describe_sensor, explain_sensor
+from joulefed.coordinator.state.explanations import Explanation, describe_sensor, explain_sensor
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import (
     INACTIVITY_TIMEOUT_S,
@@ -25,6 +25,7 @@ from joulefed.coordinator.state.registry import (
 )
 from joulefed.csv_files.ids import list_common_spellings
 from joulefed.protocol.codec import compute_partition
+from joulefed.protocol.models import get_model_index
 from joulefed.protocol.operator import (
     ENERGY_BIN_EDGES_J,
     FarmStatus,
@@ -139,8 +140,13 @@ def summarize_fleet(partition: Partition, view: View, now_s: float) -> Fleet:
 
 
 def explain_sensors(
-    partition: Partition, query: SensorQuery, settings: RoundSettings, now_s: float
+    partition: Partition,
+    query: SensorQuery,
+    settings: RoundSettings,
+    now_s: float,
+    model_names: Mapping[int, str] = {},
 ) -> SensorList:
+    """`model_names` has the round's models by id. It is empty while the cluster has one model."""
     explanations = []
     for farm_id, farm, sensor_id in islice(
         _match_sensors(partition, query), query.offset, query.offset + query.limit
@@ -150,6 +156,9 @@ def explain_sensors(
         has_saved_update = partition.registry.saved_round_ids[sensor] == explanation.round_id
         is_silent = bool(find_silent_sensors(partition, np.array([sensor])).item())
         summary, notes = describe_sensor(explanation, settings.reserve_j, has_saved_update, is_silent)
+        model_name = _find_model_name(partition, sensor, explanation, model_names)
+        if model_name is not None:
+            notes = (f"The job is for the model {model_name!r}.", *notes)
         battery = None
         is_mqtt = find_mqtt_sensors(partition, np.array([sensor])).item()
         if is_mqtt:
@@ -179,6 +188,7 @@ def explain_sensors(
             summary=summary,
             notes=notes,
             battery=battery,
+            model_name=model_name,
         )
         if is_mqtt:
             result = replace(
@@ -186,6 +196,16 @@ def explain_sensors(
             )
         explanations.append(result)
     return SensorList(explanations)
+
+
+def _find_model_name(
+    partition: Partition, sensor: int, explanation: Explanation, model_names: Mapping[int, str]
+) -> str | None:
+    """Return the model of the sensor's job in the partition's newest round."""
+    if explanation.mode == Mode.SIT_OUT or explanation.round_id != partition.ledger.round_id:
+        return None
+    names = {get_model_index(model_id): name for model_id, name in model_names.items()}
+    return names.get(partition.ledger.jobs.model.item(sensor))
 
 
 def _match_sensors(partition: Partition, query: SensorQuery) -> Iterator[tuple[str, RegisteredFarm, str]]:

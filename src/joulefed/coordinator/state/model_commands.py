@@ -51,11 +51,11 @@ def add_model(view: View, request: NewModel, blob: BlobRef) -> tuple[Control, Ro
     _check_tensors(request.specification)
     version = choose_first_version(control)
     model = ModelEntry(
-        model_id=_choose_model_id(view),
+        model_id=choose_model_id(view),
         name=request.name,
         specification=replace(request.specification, initial_weights=None),
         settings=_build_first_settings(control.settings, request),
-        use=ModelUse(role=ModelRole.CANDIDATE, trial=request.trial, needed_round_id=blob.round_id),
+        use=ModelUse(role=ModelRole.CANDIDATE, trial=request.trial),
         oldest_version=version,
         label_kind=request.label_kind,
         channel_names=request.channel_names,
@@ -141,7 +141,7 @@ def prune_versions(view: View, model_id: int, retention: Retention) -> Control:
         specification = replace(model.specification, tensor_shapes=None, tensor_kinds=None)
         control = control.replace_models(replace(model, specification=specification))
     current = control.get_retention(model.model_id)
-    return control.replace_retentions({model.model_id: Retention._make(map(max, current, retention))})
+    return control.replace_retention(model_id, Retention._make(map(max, current, retention)))
 
 
 def change_settings(
@@ -221,7 +221,7 @@ def _is_in_open_round(view: View, model: ModelEntry) -> bool:
     return not view.round.has_ended and model.model_id in view.round.due_models
 
 
-def _choose_model_id(view: View) -> int:
+def choose_model_id(view: View) -> int:
     used_indexes = _list_used_indexes(view)
     if len(used_indexes) == MAX_MODEL_COUNT:
         raise InputError(

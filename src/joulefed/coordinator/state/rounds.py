@@ -127,6 +127,7 @@ def open_round(view: View, now_s: float, unix_s: float, time_scale: float = 1.0)
     is_on_schedule = now_s - scheduled_at_s <= MAX_LATENESS_FRACTION * settings.period_s
     next_open_at_s = (scheduled_at_s if is_on_schedule else now_s) + settings.period_s
     due_models = [model for model in view.control.active_models.values() if _is_due(view, model, opened_at_s)]
+    due_models.sort(key=lambda model: not model.is_serving)
     if not due_models:
         return replace(view.round, next_open_at_s=next_open_at_s, is_skipping=True)
     # A split starts without estimates, so the other partitions' forecasts then cover only some farms.
@@ -147,6 +148,7 @@ def open_round(view: View, now_s: float, unix_s: float, time_scale: float = 1.0)
         opened_at_s=opened_at_s,
         opened_unix_s=unix_s + max(scheduled_at_s - now_s, 0.0) / time_scale,
         next_open_at_s=next_open_at_s,
+        candidate_ids=frozenset(model.model_id for model in due_models if not model.is_serving),
         is_skipping=False,
     )
 

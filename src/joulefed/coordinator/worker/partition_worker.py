@@ -57,7 +57,7 @@ from joulefed.protocol.settings import ModelLayout
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.runtime.timeouts import limit_wait
 from joulefed.storage.metadata import MEMBERS_KEY
-from joulefed.storage.refs import BlobKind
+from joulefed.storage.refs import BlobKind, get_model_kind
 from joulefed.storage.replication import ReplicatedBlobStore
 from joulefed.storage.slow_replicas import get_slow_key
 
@@ -138,11 +138,17 @@ class Worker:
         return [MEMBERS_KEY, *(get_slow_key(member.name) for member in self.membership.members)]
 
     async def run_retention(self) -> None:
+        pruned_control = None
         while True:
             view = self.tracker.view
             try:
                 await apply_floors(self.blobs, view.heads[self.index])
-                await self.blobs.set_retention_floor([BlobKind.MODEL], view.control.pruned_round_id)
+                if view.control is not pruned_control:  # This loop runs at every commit.
+                    for model_id, model in view.control.models.items():
+                        await self.blobs.set_retention_floor(
+                            [get_model_kind(model_id)], model.pruned_round_id
+                        )
+                    pruned_control = view.control
             except UnavailableError as error:
                 logger.warning("retention_delayed", cause=str(error))
             await self.tracker.wait_for_change(view, self._head_key, CONTROL_KEY)

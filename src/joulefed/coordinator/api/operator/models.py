@@ -24,7 +24,7 @@ from joulefed.learning.job_context import get_hyperparameter_defaults
 from joulefed.protocol import operator
 from joulefed.protocol.models import DEFAULT_MODEL_ID
 from joulefed.protocol.operator import ClusterStatus
-from joulefed.storage.refs import BlobKind
+from joulefed.storage.refs import get_model_kind
 
 
 class ModelControls(Controls):
@@ -52,13 +52,15 @@ class ModelControls(Controls):
         round_id = first_view.round.round_id
         version = model_commands.choose_first_version(first_view.control)
         model = Model(round_id=round_id, version=version, layout=layout, values=request.weights)
-        blob = await self._worker.blobs.write_to_majority(BlobKind.MODEL, round_id, encode_stored(model))
+        model_id = model_commands.choose_model_id(first_view)
+        blob = await self._worker.blobs.write_to_majority(
+            get_model_kind(model_id), round_id, encode_stored(model)
+        )
 
         def add_stored_model(view: View) -> View:
-            has_same_replicas = view.select_epochs(0) == first_view.select_epochs(0)
-            if not has_same_replicas or view.control.pruned_round_id > round_id:
-                raise UnavailableError("a copy of the model's weights may have been lost meanwhile")
             control, entry = model_commands.add_model(view, request, blob)
+            if view.select_epochs(0) != first_view.select_epochs(0) or max(control.models) != model_id:
+                raise UnavailableError("the replicas or the models changed while the weights were stored")
             return replace(view, control=control, round=entry)
 
         return await self._update_catalog(add_stored_model)

@@ -28,7 +28,7 @@ from joulefed.protocol.quality import GatewayFigures, Quality
 from joulefed.protocol.training import RECENT_VERSION_COUNT
 from joulefed.runtime.threads import run_computation
 from joulefed.storage.blobs import BlobNotFoundError
-from joulefed.storage.refs import BlobKind, BlobRef
+from joulefed.storage.refs import FILE_NAME_PATTERN, BlobKind, BlobRef
 
 OWNER_TIMEOUT_S = 3.0
 MAX_SKIPPED_ROUND_COUNT = 3
@@ -227,7 +227,8 @@ class Queries:
 
     async def get_blob(self, query: operator.BlobQuery) -> bytes:
         """Return a stored blob, for audits and backups."""
-        if query.kind not in set(BlobKind) or query.partition >= len(self._tracker.view.heads):
+        is_name_valid = FILE_NAME_PATTERN.fullmatch(f"{query.kind}.{query.digest}")
+        if not is_name_valid or query.partition >= len(self._tracker.view.heads):
             raise InputError(f"no blob has kind={query.kind!r} and partition={query.partition}")
         try:
             return await self._read_blob(
@@ -246,7 +247,10 @@ class Queries:
 
     async def explain_partition_sensors(self, query: operator.SensorQuery) -> operator.SensorList:
         settings, now_s = self._tracker.view.round.settings, self._tracker.clock.get_time()
-        return inspection.explain_sensors(self._worker.get_owned_partition(), query, settings, now_s)
+        models = self._tracker.view.control.models
+        due_ids = self._tracker.view.round.due_models if len(models) > 1 else ()
+        names = {model_id: models[model_id].name for model_id in due_ids}
+        return inspection.explain_sensors(self._worker.get_owned_partition(), query, settings, now_s, names)
 
     async def get_partition_ledger(self, query: operator.LedgerQuery) -> bytes:
         partition = self._worker.get_owned_partition()
