@@ -20,15 +20,17 @@ from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.learning.series import Readings
 from joulefed.modelfile import count_named_parameters
+from joulefed.protocol.models import DEFAULT_LABEL_KIND
 from joulefed.protocol.sensor_keys import derive_master_secret
-from joulefed.protocol.settings import ModelSettings
+from joulefed.protocol.settings import ModelLayout, ModelSettings
 from joulefed.sensor.config import FileSensorConfig, GatewayAddress
 from joulefed.sensor.device import Sensor
 from joulefed.sensor.file_hardware import FileHardware
 from joulefed.sensor.transport import SensorTransport
-from quality.federation import NetworkTrainer, create_trainer
+from quality.federation import NetworkTrainer, build_network, create_trainer
 from quality.synthetic_farms import DAY_S, Farm
 
+SMALL_WIDTHS = (256, 176)  # With these hidden layers, the network has just under 256 kB.
 JOB_S = 4.0  # The reference fleet's.
 SENSOR_ROW_COUNT = 24 * 14  # A check-in needs some labelled days. The gateway has the older rows.
 _COUNTER_NAMES = ("bytes_acked", "bytes_received", "segs_out", "segs_in")
@@ -44,20 +46,28 @@ class PacedTrainer(NetworkTrainer):
         return trained
 
 
-def create_model(directory: Path) -> ModelSettings:
-    path = directory / "initial.safetensors"
-    save_file(create_trainer().initial_tensors, path)
+def create_small_trainer(layout: ModelLayout | None) -> PacedTrainer:
+    return PacedTrainer(layout, build_network(SMALL_WIDTHS))
+
+
+def create_model(directory: Path, is_small: bool = False) -> ModelSettings:
+    path = directory / ("small.safetensors" if is_small else "initial.safetensors")
+    save_file((create_small_trainer(None) if is_small else create_trainer()).initial_tensors, path)
     return ModelSettings(
-        trainer=f"{__name__}:PacedTrainer",
+        trainer=f"{__name__}:{'create_small_trainer' if is_small else 'PacedTrainer'}",
         parameter_count=count_named_parameters(path, None),
         initial_weights=str(path),
     )
 
 
 def enroll_farm(
-    config: GatewayConfig, farm: Farm, is_mqtt: bool, generator: np.random.Generator
+    config: GatewayConfig,
+    farm: Farm,
+    is_mqtt: bool,
+    generator: np.random.Generator,
+    kinds: Collection[str] = (),
 ) -> list[FileSensorConfig]:
-    """Store the farm's sensors, with a season of readings and labels that ends today."""
+    """Store the farm's sensors, with a season of readings and labels up to today, also under `kinds`."""
     directory = config.data_directory
     blocks = np.arange(config.model.layout.block_count, dtype="<u4").tobytes()
     shift_s = (int(time.time()) - int(farm.plots[0].readings.times_s[-1])) // DAY_S * DAY_S
@@ -67,6 +77,8 @@ def enroll_farm(
         FarmStore(directory) as store,
         ReadingsStore(directory, PacedTrainer.channel_names, config.readings_quota_bytes) as readings_store,
     ):
+        for kind in kinds:
+            store.add_label_kind(kind, PacedTrainer.observation_range)
         for plot in farm.plots:
             sensor_id = generator.bytes(8).hex()
             sensor = FileSensorConfig(
@@ -83,7 +95,9 @@ def enroll_farm(
             fields = {"blocks": blocks, "master_secret": master_secret, "is_mqtt": is_mqtt}
             store.add_sensors([SensorRecord(sensor_id=sensor_id, plot_id=sensor_id, **fields)])
             labels = zip(plot.true_labels.times_s.tolist(), plot.true_labels.values.tolist(), strict=True)
-            store.add_observations((sensor_id, time_s + shift_s, value) for time_s, value in labels)
+            observations = [(sensor_id, time_s + shift_s, value) for time_s, value in labels]
+            for kind in (DEFAULT_LABEL_KIND, *kinds):
+                store.add_observations(observations, kind=kind)
             readings = plot.readings._replace(times_s=plot.readings.times_s + shift_s)
             readings_store.import_readings({sensor_id: readings})
             _write_newest_readings(sensor.readings_file, readings)

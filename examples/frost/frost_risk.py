@@ -12,7 +12,10 @@ from joulefed.learning.trainer import Evaluation, TrainedSlice
 DAY_S = 86400
 MIN_READING_COUNT = 8
 FEATURE_COUNT = 4
-SCALE_C = 5.0
+# The day's lowest temperature, its range, and the rise since the lowest. The first center is the threshold of
+# the example's summer data, so set it to about 0 °C for real frost.
+CENTERS_C = (19.0, 10.0, 6.0)
+SCALE_C = 3.0
 STEP_COUNT = 20
 
 
@@ -65,10 +68,11 @@ def build_features(readings, times_s):
     features = np.full((len(times_s), FEATURE_COUNT), np.nan)
     for index, time_s in enumerate(times_s):
         temperatures_c = readings.select_range(time_s - DAY_S, time_s).values[:, 0]
-        temperatures_c = temperatures_c[np.isfinite(temperatures_c)] / SCALE_C
+        temperatures_c = temperatures_c[np.isfinite(temperatures_c)]
         if len(temperatures_c) >= MIN_READING_COUNT:
-            lowest = temperatures_c.min()
-            features[index] = (1, lowest, temperatures_c.max() - lowest, temperatures_c[-1] - lowest)
+            lowest_c = temperatures_c.min()
+            values_c = np.array((lowest_c, temperatures_c.max() - lowest_c, temperatures_c[-1] - lowest_c))
+            features[index] = (1, *(values_c - CENTERS_C) / SCALE_C)
     return features
 
 

@@ -44,7 +44,7 @@ class DailyEncoder(nn.Module):
         return self.linear(hours).tanh().mean(dim=2).flatten(1)
 
 
-def build_network():
+def build_network(hidden_widths=HIDDEN_WIDTHS):
     """Return the untrained network. Its weights do not depend on PyTorch's random state."""
     generator = np.random.default_rng(0)
 
@@ -57,7 +57,7 @@ def build_network():
     draw_weights(encoder.linear, ENCODER_SIGMA, ENCODER_SIGMA)
     layers = [encoder]
     input_count = 2 * ENCODER_WIDTH
-    for index, width in enumerate(HIDDEN_WIDTHS):
+    for index, width in enumerate(hidden_widths):
         bias_sigma = HIDDEN_BIAS_SIGMA if index == 0 else 0
         linear = draw_weights(nn.Linear(input_count, width), HIDDEN_GAIN / math.sqrt(input_count), bias_sigma)
         # Unlike batch normalization, it needs no statistics of a job's examples, which are all of one plot.

@@ -30,6 +30,7 @@ SENSORS = [
     ("s5", "hillside", "nursery", "Riesling", 16, 1, 1),
 ]
 UNSCOUTED_PLOT = "nursery"
+FROST_THRESHOLD_C = 19.0  # A summer has no frost, so its cool nights stand for it.
 # Offsets of the temperature in °C, of the relative humidity, and of the disease logit.
 PLOT_OFFSETS = {
     "creek": (-1, 8, 1.5),
@@ -62,9 +63,11 @@ def generate_tables(end_s, seed=1):
         risks = compute_sigmoid(compute_broome_index(wetness.wet_hours, wetness.temperature_c) + effect)
         for day, hour in enumerate(evenings):
             prefix = "" if day < TRAINING_DAY_COUNT else "held_out_"
+            minimum_c = float(values[hour : hour + 14, 0].min())
             labels = {
                 "observations": int(random.random() < risks[day]),
-                "minimums": float(values[hour : hour + 14, 0].min()),
+                "minimums": minimum_c,
+                "frost": int(minimum_c < FROST_THRESHOLD_C),
             }
             for name, value in labels.items():
                 rows = tables.setdefault(f"{prefix}{name}.csv", [("plot_id", "time", "value")])

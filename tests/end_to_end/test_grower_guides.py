@@ -10,8 +10,15 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file
 
+from joulefed.isolation.loading import load_trainer
+from joulefed.learning.blocks import ModelSlice
+from joulefed.learning.labels import randomize_labels
+from joulefed.learning.series import Observations, Readings
+from joulefed.learning.trainer import compute_update
 from joulefed.modelfile import load_model
-from tests.support.guide_shell import GuideShell
+from joulefed.protocol.settings import ModelSettings
+from joulefed.simulation.weather import load_weather
+from tests.support.guide_shell import REPOSITORY, GuideShell
 
 DOCUMENTED_PORTS = (7400, 7410, 7420, 5683, 8080)
 TIMEOUT_S = 180
@@ -117,3 +124,79 @@ def test_pytorch_network_trains_and_exports_its_state_dictionary(tmp_path):
             name: item.shape for name, item in initial.items()
         }
         assert not shell.blocks
+
+
+def has_served_model(forecast, name):
+    return any(model["model_name"] == name and model["plots"][0]["risk"] for model in forecast["models"])
+
+
+def list_trained_models(summary):
+    return [model["name"] for model in summary["models"] if model["assigned_count"]]
+
+
+def wait_for_output(shell, command, predicate):
+    deadline_s = time.monotonic() + TIMEOUT_S
+    while not predicate(
+        output := json.loads(shell.run_script(f"joulefed {command} --config $operator --json"))
+    ):
+        assert time.monotonic() < deadline_s, output
+        time.sleep(1)
+    return output
+
+
+def test_models_are_added_and_replaced_without_a_restart_or_a_lost_round(tmp_path):
+    with GuideShell("docs/how-to/run-several-models.md", tmp_path, (7400, 5683, 5693, 8080, 8090)) as shell:
+        shell.run_blocks()
+        first = wait_for_forecast(shell, lambda forecast: has_served_model(forecast, "default"))
+        directory = shell.working_directory
+        configs = {path: path.read_bytes() for path in directory.rglob("*.toml")}
+        process_ids = shell.run_script("jobs -rp")
+
+        shell.run_blocks()
+        wait_for_forecast(shell, lambda forecast: has_served_model(forecast, "frost"))
+        shell.run_blocks()
+        wait_for_output(
+            shell, "model list", lambda output: any(item["version"] for item in output["comparisons"])
+        )
+        assert "against 'default'" in shell.run_blocks()
+        assert not (directory / "cluster/gateways/hillside/shed/data/models/network").exists()
+        before = wait_for_forecast(shell, lambda forecast: forecast["model_name"] == "default")
+
+        shell.run_blocks()
+        promoted = wait_for_forecast(shell, lambda forecast: has_served_model(forecast, "network"))
+        assert promoted["model_version"] > before["model_version"] > first["model_version"]
+        shell.run_blocks()
+        rounds = wait_for_output(
+            shell,
+            "rounds --limit 100",
+            lambda output: set(list_trained_models(output["rounds"][0])) - {"frost"} == {"network"},
+        )["rounds"][::-1]
+        assert any(list_trained_models(item) == ["default", "frost", "network"] for item in rounds)
+        phases = [item["phase"] for item in rounds if item["round_id"]]
+        assert set(phases[phases.index("published") :]) == {"published"}
+        outcomes = [model for item in rounds for model in item["models"] if model["assigned_count"]]
+        assert {model["phase"] for model in outcomes} == {"published"}, rounds
+        assert shell.run_script("jobs -rp") == process_ids
+        assert all(path.read_bytes() == content for path, content in configs.items())
+        output = shell.run_blocks()
+        assert len(parse_losses(output)) == 1 and "0 violations" in output
+        assert not shell.blocks
+
+
+def test_frost_trainer_learns_from_randomized_labels(monkeypatch):
+    monkeypatch.syspath_prepend(REPOSITORY / "examples/frost")
+    settings = ModelSettings(trainer="frost_risk:FrostRiskTrainer", parameter_count=4, block_size=4)
+    trainer = load_trainer(settings)
+    weather = load_weather()
+    hours = np.arange(24 * 150, 24 * 270)
+    readings = Readings(3600 * hours, weather.temperature_c[hours, None].astype(np.float32))
+    evenings = hours[42:-24:24]
+    is_cold = [weather.temperature_c[hour : hour + 14].min() < 19 for hour in evenings]
+    observations = Observations(3600 * evenings, np.array(is_cold, np.float32))
+    labels = randomize_labels(observations, "plot", bytes(32), 2.0, (0, 1))
+    model_slice = ModelSlice(np.zeros(1, np.uint32), trainer.initialize_weights())
+    for _ in range(5):
+        model_slice.values[:] += compute_update(trainer, model_slice, readings, labels).delta
+    loss_sum, example_count = trainer.evaluate_slice(model_slice, readings, observations)
+    rate = np.mean(is_cold)
+    assert loss_sum / example_count < 0.9 * (-rate * np.log(rate) - (1 - rate) * np.log(1 - rate))

@@ -1,7 +1,7 @@
 import pytest
 
 from joulefed.gateway import daemon
-from joulefed.gateway.jobs import model_set
+from joulefed.gateway.jobs import model_set, model_trainers
 from joulefed.gateway.store import model_catalog
 from tests.support.added_models import allow_trainers, create_entry
 from tests.support.gateway_farm import MODEL, GatewayFarm
@@ -23,6 +23,7 @@ def set_models(farm, monkeypatch):
     monkeypatch.setattr(model_catalog, "MAX_FETCH_DELAY_S", 0.0)
     monkeypatch.setattr(model_set, "MIN_RETRY_DELAY_S", 0.05)
     monkeypatch.setattr(daemon, "RELOAD_INTERVAL_S", 0.02)
+    monkeypatch.setattr(model_trainers, "MAX_PRESTARTED_COUNT", 2)
     allow_trainers(farm)
 
     def set_models(*entries, default_promotion=0, has_default=True):

@@ -1,5 +1,6 @@
 """Where `model predict` gets its model: a gateway's disk, the cluster, or an exported file."""
 
+import sys
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,12 +11,15 @@ from joulefed.cli.connection import call_cluster
 from joulefed.client.versions import CachedModel
 from joulefed.config import ConfigKind, load_config
 from joulefed.errors import InputError
-from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.config import GatewayConfig, ModelConfig
 from joulefed.gateway.forecast.guard import IDENTITY_FILE_NAME, SERVED_FILE_NAME
-from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
+from joulefed.gateway.jobs.model_trainers import check_permission
+from joulefed.gateway.store.farm_store import FarmStore, SensorRecord, assign_slices
 from joulefed.gateway.store.model_cache import load_cached_model
+from joulefed.gateway.store.model_catalog import load_catalog
 from joulefed.learning.blocks import Values
 from joulefed.modelfile import load_model
+from joulefed.protocol.models import DEFAULT_MODEL_NAME
 from joulefed.protocol.settings import ModelSettings
 from joulefed.runtime.file_identity import is_file_copy
 
@@ -25,20 +29,29 @@ class ModelSource(NamedTuple):
     model: CachedModel
     sensors: tuple[SensorRecord, ...] = ()
     gateway: GatewayConfig | None = None
+    gateway_model: ModelConfig | None = None
 
     @property
     def farm_id(self) -> str | None:
         return self.gateway.farm_id if self.gateway else None
 
 
-def load_model_source(config_path: Path | None, model_path: Path | None, trainer: str | None) -> ModelSource:
+def load_model_source(
+    config_path: Path | None, model_path: Path | None, trainer: str | None, name: str = DEFAULT_MODEL_NAME
+) -> ModelSource:
     """Take the settings from `config_path` and the weights from `model_path`. Either alone gives both."""
-    settings = gateway = None
+    settings = gateway = gateway_model = None
     if config_path and load_config(config_path, ConfigKind).gateway_id is not None:
         gateway = load_config(config_path, GatewayConfig)
-        settings = gateway.model
+        gateway_model = _find_gateway_model(gateway, name)
+        settings = gateway_model.settings
     elif config_path:
-        settings = call_cluster(config_path, lambda client: client.get_status(include_replicas=False)).model
+        status = call_cluster(config_path, lambda client: client.get_status(include_replicas=False))
+        settings = {model.name: model.specification for model in status.list_models()}.get(name)
+        if settings is None:
+            raise InputError(f"no model has name={name!r}: `joulefed model list` lists them")
+    elif name != DEFAULT_MODEL_NAME:
+        raise InputError("--name needs --config; for a file alone, pass --trainer")
     if model_path:
         settings, model = _load_file(model_path, settings, checks_trainer=trainer is None)
     elif config_path is None or settings is None:
@@ -46,26 +59,45 @@ def load_model_source(config_path: Path | None, model_path: Path | None, trainer
             "pass --config with a gateway's or an operator's file, or --model with an exported model"
         )
     else:
-        model = _load_newest_model(config_path, gateway)
+        model = _load_newest_model(gateway_model) if gateway_model else _fetch_newest_model(config_path, name)
     settings = msgspec.structs.replace(settings, trainer=trainer or settings.trainer)
-    if gateway is None:
+    if gateway is None or gateway_model is None:
         return ModelSource(settings, model)
     with FarmStore(gateway.data_directory) as store:
         store.remove_plot_blocks(gateway.model)
-        return ModelSource(settings, model, tuple(store.list_sensors()), gateway)
+        sensors = assign_slices(gateway_model, store.list_sensors())
+    return ModelSource(settings, model, tuple(sensors), gateway, gateway_model)
 
 
-def _load_newest_model(config_path: Path, gateway: GatewayConfig | None) -> CachedModel:
-    if gateway is None:
-        return wrap_weights(*call_cluster(config_path, lambda client: client.fetch_model()))
-    if is_file_copy(gateway.data_directory / IDENTITY_FILE_NAME):
+def _find_gateway_model(gateway: GatewayConfig, name: str) -> ModelConfig:
+    """Also make an added model's trainer importable."""
+    if name == DEFAULT_MODEL_NAME:
+        return gateway.default_model
+    entries = {entry.name: entry for entry in load_catalog(gateway).models}
+    if name not in entries:
+        raise InputError(f"the gateway has no model with name={name!r}, only {', '.join(entries)}")
+    model = gateway.describe_model(entries[name])
+    check_permission(gateway, model.settings)
+    sys.path.insert(0, str(gateway.get_trainer_directory()))
+    return model
+
+
+def _fetch_newest_model(config_path: Path, name: str) -> CachedModel:
+    return wrap_weights(*call_cluster(config_path, lambda client: client.fetch_model(name=name)))
+
+
+def _load_newest_model(config: ModelConfig) -> CachedModel:
+    directory = config.directory
+    if is_file_copy(directory / IDENTITY_FILE_NAME):
         raise InputError(
-            f"{gateway.data_directory} is a copy, so its model may be older than one already shown: "
+            f"{directory} is a copy, so its model may be older than one already shown: "
             "run the gateway with forecast_port until its forecast has a version, or pass --model"
         )
-    model = load_cached_model(gateway.data_directory, gateway.model)
-    if (model := model or load_cached_model(gateway.data_directory, gateway.model, SERVED_FILE_NAME)) is None:
-        raise InputError(f"{gateway.data_directory} holds no model yet: run the gateway, or pass --model")
+    model = load_cached_model(directory, config.settings) or load_cached_model(
+        directory, config.settings, SERVED_FILE_NAME
+    )
+    if model is None:
+        raise InputError(f"{directory} holds no model yet: run the gateway, or pass --model")
     return model
 
 

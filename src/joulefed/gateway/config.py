@@ -5,9 +5,11 @@ import re
 from pathlib import Path
 from typing import Annotated, ClassVar, Literal, NamedTuple
 
+import numpy as np
 from msgspec import Meta, field
 
 from joulefed.config import ClientConfig
+from joulefed.learning.blocks import BLOCK_DTYPE
 from joulefed.learning.labels import DEFAULT_LABEL_EPSILON, LabelEpsilon
 from joulefed.learning.noise import DEFAULT_SIGNAL_RATIO, SignalRatio
 from joulefed.protocol.fields import Count, Name, NonNegative, Positive, PositiveCount
@@ -95,6 +97,10 @@ class ModelConfig(NamedTuple):
     @property
     def is_default(self) -> bool:
         return self.model_id == DEFAULT_MODEL_ID
+
+    def encode_all_blocks(self) -> bytes:
+        """Return every sensor's slice of an added model, which is trained whole."""
+        return np.arange(self.settings.layout.block_count, dtype=BLOCK_DTYPE).tobytes()
 
 
 class GatewayConfig(ClientConfig, frozen=True, kw_only=True):

@@ -80,6 +80,10 @@ class IsolatedTrainer:
         }
         self._attributes = SimpleNamespace(**description | methods)
 
+    def start_process(self) -> None:
+        """Add an idle process, so that no later call waits for the trainer's imports."""
+        self._call_method(DESCRIBE_METHOD_NAME, may_reuse=False)
+
     def close(self) -> None:
         """End the idle processes now, and each other one when its call returns."""
         atexit.unregister(self.close)
@@ -88,9 +92,9 @@ class IsolatedTrainer:
             while self._idle_processes:
                 self._idle_processes.pop().close()
 
-    def _call_method(self, method_name: str, *arguments: object) -> object:
+    def _call_method(self, method_name: str, *arguments: object, may_reuse: bool = True) -> object:
         scope = _current_scope.get(None) or _CallScope()
-        process, is_new = self._acquire_process(scope)
+        process, is_new = self._acquire_process(scope, may_reuse)
         is_loaded = not is_new
         try:
             if is_new:
@@ -105,14 +109,14 @@ class IsolatedTrainer:
                 else:
                     process.close()
 
-    def _acquire_process(self, scope: _CallScope) -> tuple[TrainerProcess, bool]:
+    def _acquire_process(self, scope: _CallScope, may_reuse: bool) -> tuple[TrainerProcess, bool]:
         """Return a running process, and whether it is new."""
         with _lock:
             if scope.is_cancelled:
                 raise asyncio.CancelledError
             while self._idle_processes and not self._idle_processes[-1].is_running:
                 self._idle_processes.pop().close()
-            is_new = not self._idle_processes
+            is_new = not (may_reuse and self._idle_processes)
             try:
                 scope.process = TrainerProcess() if is_new else self._idle_processes.pop()
             except OSError as error:

@@ -11,7 +11,7 @@ from joulefed.errors import InputError
 from joulefed.gateway.backhaul import sealing
 from joulefed.gateway.backhaul.accountant import compute_max_rho
 from joulefed.gateway.backhaul.sealing import BatchWithheldError, SealTerms
-from joulefed.gateway.store import privacy_ledger
+from joulefed.gateway.store import checked_files, privacy_ledger
 from joulefed.learning.aggregation import Update, sum_updates
 from joulefed.learning.block_sums import decode_block_sums
 from joulefed.learning.noise import (
@@ -64,7 +64,7 @@ def create_zero_bytes(count):
 def measure_ratio(monkeypatch):
     """Return a function that seals a large update, and returns its signal's norm in units of its noise."""
     monkeypatch.setattr(sealing, "os", SimpleNamespace(urandom=create_zero_bytes))
-    monkeypatch.setattr(privacy_ledger, "replace_file", lambda path, data: path.write_bytes(data))
+    monkeypatch.setattr(checked_files, "replace_file", lambda path, data: path.write_bytes(data))
 
     def seal_without_noise(sealer, **options):
         batch = seal_update(sealer, create_update(SMALL_TABLE, 3.0), **options)
@@ -123,7 +123,7 @@ def test_restarts_with_an_unwritable_ledger_do_not_repeat_the_budget(tmp_path, m
     def raise_disk_full(path, data):
         raise OSError(errno.ENOSPC, "No space left on device")
 
-    monkeypatch.setattr(privacy_ledger, "replace_file", raise_disk_full)
+    monkeypatch.setattr(checked_files, "replace_file", raise_disk_full)
     ratios = []
     for first_round_id in range(1, 673, 96):
         sealer = create_sealer(tmp_path)

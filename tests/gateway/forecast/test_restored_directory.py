@@ -31,11 +31,11 @@ async def test_copy_that_overwrites_the_files_in_place_is_not_served(farm, tmp_p
 async def test_predict_refuses_the_model_of_a_copy(farm, tmp_path):
     config = (await start_trained_gateway(farm))._config
     await farm.stop_device()
-    assert _load_newest_model(tmp_path / "gateway.toml", config).version == 1
+    assert _load_newest_model(config.default_model).version == 1
     (tmp_path / "gateway").rename(tmp_path / "old")
     shutil.copytree(tmp_path / "old", tmp_path / "gateway")
     with pytest.raises(InputError, match="is a copy"):
-        _load_newest_model(tmp_path / "gateway.toml", config)
+        _load_newest_model(config.default_model)
 
 
 @pytest.mark.xfail(
@@ -63,7 +63,7 @@ async def test_flipped_bit_lets_no_older_or_worse_version_into_the_forecast(farm
         store.add_observations(("plot", time_s, 0.0) for time_s in TIMES_S)
     gateway = await start_trained_gateway(farm)
     assert [await publish_version(farm, version) for version in (2, 4000)] == [2, 2]
-    await wait_until(lambda: _load_newest_model(directory, gateway._config).version == 4000)
+    await wait_until(lambda: _load_newest_model(gateway._config.default_model).version == 4000)
     await farm.stop_device()
     flip_bit(directory / name, -1, 1)
     farm.coordinator.set_outage(Message)

@@ -6,10 +6,12 @@ from typing import Annotated
 import typer
 from msgspec.structs import asdict
 
+from joulefed.cli.model_options import NameOption
 from joulefed.cli.model_source import load_model_source
 from joulefed.cli.output import JsonOption, print_json, print_notes, print_table
 from joulefed.cli.sensor_options import ColumnOption, TimeZoneOption
 from joulefed.gateway.forecast.prediction import Predictor
+from joulefed.protocol.models import DEFAULT_MODEL_NAME
 
 
 def run_command(
@@ -29,22 +31,28 @@ def run_command(
     ] = None,
     mappings: ColumnOption = None,
     time_zone: TimeZoneOption = None,
+    name: NameOption = DEFAULT_MODEL_NAME,
     as_json: JsonOption = False,
 ) -> None:
     """Predict each plot's risk at its newest readings in a file."""
-    source = load_model_source(config, model, trainer)
+    source = load_model_source(config, model, trainer, name)
     predictor = Predictor(
         source.settings, source.model, source.sensors, file, mappings or (), source.farm_id, time_zone
     )
-    if source.gateway:
-        predictor.adapt_to_farm(source.gateway, may_keep_older=model is None)
+    if source.gateway and source.gateway_model:
+        predictor.adapt_to_farm(source.gateway, source.gateway_model, may_keep_older=model is None)
     forecast = predictor.compute_forecast()
     score = (
         predictor.compute_score(predictor.load_labels(observations, source.farm_id)) if observations else None
     )
     print_notes(predictor.notes)
     if as_json:
-        print_json({**asdict(forecast), "unenrolled_sensors": predictor.unenrolled_ids, "score": score})
+        # They describe a gateway's serving model, which this need not be.
+        omitted_names = ("label_kind", "promotion_number", "is_probability")
+        fields = {key: value for key, value in asdict(forecast).items() if key not in omitted_names}
+        print_json(
+            {**fields, "model_name": name, "unenrolled_sensors": predictor.unenrolled_ids, "score": score}
+        )
         return
     print(f"Model version {forecast.model_version}")
     if sentence := forecast.describe_held_version():

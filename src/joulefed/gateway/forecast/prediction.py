@@ -14,7 +14,7 @@ from joulefed.client.versions import CachedModel
 from joulefed.csv_files.observations import load_observations
 from joulefed.csv_files.readings import load_readings
 from joulefed.errors import InputError, JoulefedError
-from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.config import GatewayConfig, ModelConfig
 from joulefed.gateway.forecast.evidence import FittedModel, collect_evidence
 from joulefed.gateway.forecast.guard import choose_version, load_versions
 from joulefed.gateway.forecast.risk import Forecast, compute_forecast
@@ -26,7 +26,7 @@ from joulefed.isolation.trainer import load_isolated_trainer
 from joulefed.learning.blocks import BLOCK_DTYPE, ModelSlice
 from joulefed.learning.corrections import apply_correction
 from joulefed.learning.plausibility import screen_readings
-from joulefed.learning.series import Observations
+from joulefed.learning.series import Observations, Readings
 from joulefed.modelfile import create_initial_weights
 from joulefed.protocol.settings import ModelSettings
 
@@ -86,15 +86,27 @@ class Predictor:
             )
         self._sensors = [records[sensor_id] for sensor_id in sorted(self._readings)]
 
-    def adapt_to_farm(self, gateway: GatewayConfig, may_keep_older: bool) -> None:
+    def adapt_to_farm(self, gateway: GatewayConfig, model: ModelConfig, may_keep_older: bool) -> None:
         """Fit the farm's corrections. With `may_keep_older`, choose the version as its forecast does."""
-        directory, trainer = gateway.data_directory, self._trainer
+        directory = gateway.data_directory
+        trainer = self._trainer
+        channel_names = (trainer if model.is_default else load_isolated_trainer(gateway.model)).channel_names
+        if not set(trainer.channel_names) <= set(channel_names):
+            raise InputError(
+                f"model {model.name!r} needs channels besides the gateway's {', '.join(channel_names)}"
+            )
+        stored_rows = {
+            sensor_id: _add_channels(rows, trainer.channel_names, channel_names)
+            for sensor_id, rows in self._readings.items()
+        }
         with (
             FarmStore(directory) as farm_store,
-            ReadingsStore(directory, trainer.channel_names, gateway.readings_quota_bytes) as readings_store,
+            ReadingsStore(directory, channel_names, gateway.readings_quota_bytes) as readings_store,
         ):
             sensors = farm_store.list_sensors()
-            evidence = collect_evidence(trainer, sensors, farm_store, readings_store, self._readings)
+            evidence = collect_evidence(
+                trainer, sensors, farm_store, readings_store, stored_rows, model.label_kind
+            )
             retirements = farm_store.read_retirements()
         for sensor in sensors:
             if sensor.sensor_id in self._readings:
@@ -102,9 +114,9 @@ class Predictor:
                 if len((rows := placement.select_rows(self._readings.pop(sensor.sensor_id))).times_s):
                     self._readings[sensor.sensor_id] = rows
         self._now_s = int(readings_store.wall_clock.get_unix_time())
-        previous = load_versions(directory, self._settings) if may_keep_older else None
+        previous = load_versions(model.directory, self._settings) if may_keep_older else None
         if may_keep_older:
-            self._selection = load_selection(directory, self._settings)
+            self._selection = load_selection(model.directory, self._settings)
         if previous is None and self._selection.is_pending:
             raise JoulefedError(f"the gateway has not yet fetched version {self._selection.served_version}")
         self._fitted, _ = choose_version(trainer, evidence, previous, self._fitted.model, self._selection)
@@ -169,3 +181,10 @@ class Predictor:
         return Score(
             int(example_count), loss_sum / example_count, untrained_loss_sum / example_count, unmatched_ids
         )
+
+
+def _add_channels(rows: Readings, names: Sequence[str], all_names: Sequence[str]) -> Readings:
+    """Return `rows`, whose columns are `names`, with the columns `all_names`. The others are missing."""
+    values = np.full((len(rows.times_s), len(all_names)), np.nan, np.float32)
+    values[:, [all_names.index(name) for name in names]] = rows.values
+    return Readings(rows.times_s, values)

@@ -9,7 +9,7 @@ import structlog
 
 from joulefed.client.versions import CachedModel
 from joulefed.gateway.config import GatewayConfig
-from joulefed.gateway.daemon import RELOAD_INTERVAL_S, Gateway
+from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.forecast.evidence import FittedModel, collect_evidence, fit_model
 from joulefed.gateway.forecast.fit_cache import FitCache
 from joulefed.gateway.forecast.guard import IDENTITY_FILE_NAME, choose_version, load_versions, save_versions
@@ -88,12 +88,6 @@ class ServedModel:
                 )
                 return None
             return self._fitted
-
-    async def follow_versions(self) -> None:
-        """Check each version as it arrives, forever, also while nobody reads the forecast."""
-        while True:
-            await self.refresh_model()
-            await asyncio.sleep(RELOAD_INTERVAL_S)
 
     def _fit_model(self, newest: CachedModel, farm: Farm, selection: Selection) -> FittedModel:
         trainer = self._runner.trainer

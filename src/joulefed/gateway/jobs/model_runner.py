@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
-import msgspec
 import numpy as np
 
 from joulefed.clock import Clock
@@ -19,7 +18,7 @@ from joulefed.gateway.jobs.job_labels import Farm, JobLabels
 from joulefed.gateway.jobs.job_pool import JobPool
 from joulefed.gateway.jobs.job_readings import SensorHealth
 from joulefed.gateway.jobs.validation import Validator
-from joulefed.gateway.store.farm_store import LabelKeyState, SensorRecord
+from joulefed.gateway.store.farm_store import LabelKeyState, SensorRecord, assign_slices
 from joulefed.gateway.store.kept_versions import KeptVersions
 from joulefed.gateway.store.model_cache import ModelCache
 from joulefed.gateway.store.readings import ReadingsStore
@@ -75,15 +74,14 @@ class ModelRunner:
             trainer, self.labels, services.readings, view, self.versions, declared, clock
         )
         self._services = services
-        self._all_blocks = np.arange(self.config.settings.layout.block_count, dtype=BLOCK_DTYPE).tobytes()
+        self._all_blocks = self.config.encode_all_blocks()
         declared.on_key_answer = self._record_key_answer
         declared.is_key_new = self.labels.is_key_new
 
     def set_farm(self, farm: Farm) -> None:
-        """Serve `farm`. A record's slice is that of the default model: the others are trained whole."""
+        """Serve `farm`, whose sensors are as enrolled."""
         if not self.config.is_default:
-            sensors = [msgspec.structs.replace(item, blocks=self._all_blocks) for item in farm.sensors]
-            farm = replace(farm, sensors=sensors)
+            farm = replace(farm, sensors=assign_slices(self.config, farm.sensors))
         self.labels.set_farm(farm)
         self.declare_obstacle()
         blocks = np.frombuffer(b"".join({sensor.blocks for sensor in farm.sensors}), BLOCK_DTYPE)

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from joulefed.csv_files.ids import resolve_spellings
 from joulefed.csv_files.observations import Observation
 from joulefed.errors import InputError, translate_errors
+from joulefed.gateway.config import ModelConfig
 from joulefed.gateway.store import label_periods, retirements
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.label_periods import LabelPeriods
@@ -483,6 +484,14 @@ class FarmStore:
 
     def _record_retirements(self, connection: sqlite3.Connection, sensors: list[SensorRecord]) -> None:
         retirements.record_retirements(connection, self._data_directory, _get_plot_ids(sensors))
+
+
+def assign_slices(model: ModelConfig, sensors: list[SensorRecord]) -> list[SensorRecord]:
+    """Return `sensors` with their slices of `model`. The stored ones are the default model's."""
+    if model.is_default:
+        return sensors
+    blocks = model.encode_all_blocks()
+    return [replace(sensor, blocks=blocks) for sensor in sensors]
 
 
 def index_plot_ids(sensors: Iterable[SensorRecord]) -> dict[str, str]:

@@ -21,7 +21,7 @@ from joulefed.protocol.training import RECENT_VERSION_COUNT
 from joulefed.runtime.fsync import replace_file
 from joulefed.runtime.state_files import read_state_file
 
-SELECTION_FILE_NAME = "model-selection.bin"  # Operators who delete the models delete model*.bin.
+SELECTION_FILE_NAME = "model-selection.bin"  # Operators who delete the models delete model*.
 SELECTED_FILE_NAME = "model-selected.bin"
 
 logger = structlog.get_logger()

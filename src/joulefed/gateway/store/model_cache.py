@@ -8,22 +8,20 @@ from typing import cast
 
 import msgspec
 import structlog
-from blake3 import blake3
 from msgspec.structs import replace
 
 from joulefed.client.versions import NO_VERSION_ID, CachedModel, VersionFetcher
 from joulefed.clock import Clock
 from joulefed.gateway.backhaul.round_tracker import ModelView
 from joulefed.gateway.hooks import GatewayHooks
+from joulefed.gateway.store.checked_files import read_checked_file, write_checked_file
 from joulefed.learning.blocks import BLOCK_DTYPE, Blocks, ModelSlice, parse_blocks, parse_values
 from joulefed.learning.steps import add_step
 from joulefed.protocol.messages import FetchModel, ModelBlocks, ModelStep, Reply, StepRequest
 from joulefed.protocol.settings import ModelLayout, ModelSettings
-from joulefed.runtime.fsync import replace_file
 
 FORMAT_VERSION = 1
 MODEL_FILE_NAME = "model.bin"
-_CHECKSUM_BYTES = 32
 
 logger = structlog.get_logger()
 
@@ -44,12 +42,10 @@ def load_cached_model(
     """Return the model that was last stored; None if it is absent, damaged or of other `settings`."""
     layout = settings.layout
     try:
-        data = (data_directory / file_name).read_bytes()
-        checksum, content = data[:_CHECKSUM_BYTES], data[_CHECKSUM_BYTES:]
-        stored = msgspec.msgpack.decode(content, type=_ModelFile)
-    except (OSError, ValueError, msgspec.DecodeError):
+        stored = read_checked_file(data_directory / file_name, _ModelFile)
+    except (OSError, ValueError):
         return None
-    if (checksum, stored.format_version, stored.layout) != (blake3(content).digest(), FORMAT_VERSION, layout):
+    if (stored.format_version, stored.layout) != (FORMAT_VERSION, layout):
         return None
     if stored.trainer not in (None, settings.trainer):
         return None
@@ -66,9 +62,7 @@ def save_cached_model(
     stored = _ModelFile(
         FORMAT_VERSION, settings.layout, model.version, *arrays, model.version_id, settings.trainer
     )
-    content = msgspec.msgpack.encode(stored)
-    path = data_directory / file_name
-    replace_file(path, blake3(content).digest() + content)
+    write_checked_file(data_directory / file_name, stored)
 
 
 class ModelCache:

@@ -5,22 +5,22 @@ import random
 import shutil
 from typing import cast
 
-import msgspec
 import structlog
 
 from joulefed.clock import Clock
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.config import MODEL_DIRECTORY_NAME, GatewayConfig
 from joulefed.gateway.hooks import Backhaul
-from joulefed.protocol.messages import Catalog, CatalogEntry, FetchCatalog, Request
+from joulefed.gateway.store.checked_files import read_checked_file, write_checked_file
+from joulefed.protocol.messages import Catalog, CatalogEntry, FetchCatalog
 from joulefed.protocol.models import DEFAULT_LABEL_KIND, DEFAULT_MODEL_ID, DEFAULT_MODEL_NAME
-from joulefed.runtime.fsync import replace_file
-from joulefed.runtime.state_files import read_state_file
 
 FILE_NAME = "model-catalog.bin"  # Operators who delete the models delete model*.
 # All gateways hear of a change at once, so each waits for a random part of the shorter of these.
 MAX_FETCH_DELAY_S = 30.0
 FETCH_DELAY_FRACTION = 0.1  # Of the time until the next round.
+
+UNKNOWN_CATALOG = Catalog(-1, ())  # Replaces a damaged one: the initial one could lower a forecast number.
 
 logger = structlog.get_logger()
 
@@ -35,7 +35,12 @@ def load_catalog(config: GatewayConfig) -> Catalog:
         label_kind=DEFAULT_LABEL_KIND,
         promotion_number=0,
     )
-    return read_state_file(config.data_directory / FILE_NAME, Catalog) or Catalog(0, (default,))
+    try:
+        return read_checked_file(config.data_directory / FILE_NAME, Catalog)
+    except FileNotFoundError:
+        return Catalog(0, (default,))
+    except (OSError, ValueError):
+        return UNKNOWN_CATALOG
 
 
 class ModelCatalog:
@@ -64,22 +69,32 @@ class ModelCatalog:
     async def follow_revisions(self) -> None:
         """Fetch and store each new catalog, forever."""
         rounds = self._rounds
+        await rounds.changes.wait_until(lambda: rounds.terms is not None)
+        if self.catalog.revision > 0:  # It may be that of another cluster.
+            await self._fetch_catalog()
         while True:
             await rounds.changes.wait_until(lambda: rounds.catalog_revision > self.catalog.revision)
-            max_delay_s = min(FETCH_DELAY_FRACTION * rounds.get_time_to_next_round(), MAX_FETCH_DELAY_S)
-            await self._clock.sleep(random.uniform(0, max(max_delay_s, 0)))
-            request = cast(Request, FetchCatalog(rounds.catalog_revision))
-            catalog = cast(Catalog, await self._backhaul.send_request(request))
+            await self._fetch_catalog()
+
+    async def _fetch_catalog(self) -> None:
+        rounds = self._rounds
+        max_delay_s = min(FETCH_DELAY_FRACTION * rounds.get_time_to_next_round(), MAX_FETCH_DELAY_S)
+        await self._clock.sleep(random.uniform(0, max(max_delay_s, 0)))
+        catalog = cast(Catalog, await self._backhaul.send_request(FetchCatalog(rounds.catalog_revision)))
+        if catalog.revision < self.catalog.revision:
+            fix = "if this is a new cluster, stop the gateway and delete model* and outbox.sqlite*"
+            logger.error("waiting_for_stored_catalog", revision=self.catalog.revision, fix=fix)
+        elif catalog != self.catalog:
             try:  # First, so that a restart does not undo a promotion that a forecast has shown.
-                await asyncio.to_thread(
-                    replace_file, self._data_directory / FILE_NAME, msgspec.json.encode(catalog)
-                )
+                await asyncio.to_thread(write_checked_file, self._data_directory / FILE_NAME, catalog)
             except OSError as error:
                 logger.warning("catalog_not_stored", revision=catalog.revision, error=str(error))
             self.catalog = catalog
             rounds.changes.notify_waiters()
 
     def remove_retired_files(self) -> None:
+        if self.catalog is UNKNOWN_CATALOG:
+            return
         names = {entry.name for entry in self.catalog.models}
         for directory in (self._data_directory / MODEL_DIRECTORY_NAME).glob("*"):
             if directory.name not in names:

@@ -5,13 +5,11 @@ from pathlib import Path
 
 import msgspec
 import structlog
-from blake3 import blake3
 
+from joulefed.gateway.store.checked_files import read_checked_file, write_checked_file
 from joulefed.learning.noise import NoiseBudget
-from joulefed.runtime.fsync import replace_file
 
 FILE_NAME = "privacy-ledger.bin"
-_CHECKSUM_BYTES = 32
 
 logger = structlog.get_logger()
 
@@ -28,18 +26,13 @@ def load_ledger(data_directory: Path, unix_time_s: float) -> PrivacyLedger:
     """Return the stored ledger. One that is damaged or unreadable counts as spent at `unix_time_s`."""
     path = data_directory / FILE_NAME
     try:
-        data = path.read_bytes()
-        content = data[_CHECKSUM_BYTES:]
-        if blake3(content).digest() != data[:_CHECKSUM_BYTES]:
-            raise ValueError("the checksum differs")
-        return msgspec.msgpack.decode(content, type=PrivacyLedger)
+        return read_checked_file(path, PrivacyLedger)
     except FileNotFoundError:
         return PrivacyLedger()
-    except (OSError, ValueError, msgspec.DecodeError) as error:
+    except (OSError, ValueError) as error:
         logger.error("privacy_ledger_unreadable", path=str(path), error=str(error), effect="counted as spent")
         return PrivacyLedger(NoiseBudget(0.0, 0, unix_time_s), spent_rho=math.inf)
 
 
 def save_ledger(data_directory: Path, ledger: PrivacyLedger) -> None:
-    content = msgspec.msgpack.encode(ledger)
-    replace_file(data_directory / FILE_NAME, blake3(content).digest() + content)
+    write_checked_file(data_directory / FILE_NAME, ledger)
