@@ -117,6 +117,11 @@ class Selector:
         repeat_jobs(ledger, decisions, now_s)
         return plan
 
+    def record_pending_gateways(self, gateways: Sequence[int], now_s: float) -> None:
+        """Each of `gateways` has a batch that waits for the coordinator, so its jobs are not overdue."""
+        if state := self.follow_ledger(now_s):
+            state.pending_gateways = np.array(gateways, np.int64)
+
     def _call_overdue_gateways(self, senders: Indexes) -> Indexes:
         """Return those of `senders` that must take part in the next round."""
         if self._state is None:

@@ -82,6 +82,9 @@ class UploadWindow:
         rank = (self._upload_counts[upload.gateway], upload.size_bytes / upload.update_count)
         heapq.heappush(self._waiting, (rank, next(self._numbers), upload))
 
+    def list_gateways(self) -> list[int]:
+        return [upload.gateway for upload in self.uploads.values()]
+
     def reset_upload_counts(self) -> None:
         self._upload_counts.clear()
 

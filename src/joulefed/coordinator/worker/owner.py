@@ -45,6 +45,7 @@ from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, Decisions, Reply, Retry
 from joulefed.protocol.outcomes import RetryCause, RoundPhase
+from joulefed.protocol.uploads import compute_link_count
 from joulefed.runtime.threads import COMPUTATION_THREAD_COUNT, run_computation
 from joulefed.runtime.timeouts import wait_for_event
 from joulefed.storage.blobs import DiskFullError
@@ -68,6 +69,7 @@ class PartitionOwner:
     ) -> None:
         self.log = log
         self.summer: RoundSummer | None = None  # While the partition's round has updates and has not ended.
+        self._config = config
         self._tracker = tracker
         self._read_blob = read_blob
         self._metrics = metrics
@@ -213,7 +215,7 @@ class PartitionOwner:
             case Action.IDLE_CHECKPOINT:
                 await self._try_checkpoint(view)
             case Action.OPEN_ROUND:
-                spec = entry.build_spec()
+                spec = replace(entry.build_spec(), link_count=self._count_links(view))
                 await self.log.commit_segment(replace(segment, round_id=entry.round_id, opened=spec), view)
             case Action.COMMIT_REQUESTS:
                 await self._commit_requests(view, now_s)
@@ -233,6 +235,15 @@ class PartitionOwner:
         except UnavailableError as error:
             structlog.get_logger().warning("checkpoint_deferred", cause=str(error))
             self._checkpoint_allowed_at_s = time.monotonic() + CHECKPOINT_RETRY_INTERVAL_S
+
+    def _count_links(self, view: View) -> float:
+        """Return the cluster's links for batches, if all partitions were stored like this one."""
+        membership = view.membership or self._config.seed_membership
+        replica_count = len(membership.select_partition(self.partition.index).owner_names)
+        group_count = membership.partition_count / len(
+            membership.list_colocated_partitions(self.partition.index)
+        )
+        return group_count * compute_link_count(replica_count)
 
     async def _find_round_end(self, view: View) -> RoundEnd:
         """Return the outcome of the partition's round, which may be older than the view's."""

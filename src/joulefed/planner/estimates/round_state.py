@@ -77,6 +77,7 @@ class RoundState:
         self.preferences: list[tuple[int, float]] = []  # See `Demand.compute_preferences`.
         self.failing_bits = 0  # The jobs of these models say nothing about the others' success.
         self.quorum: float = spec.quorum  # See `Demand.quorum`.
+        self.pending_gateways: Indexes = np.zeros(0, np.int64)  # Their batches wait for the coordinator.
         self.sensors = RoundSensors()
         self.farms = RoundFarms(ledger.farms.row_count)
         sensors = ledger.jobs.phase.nonzero()[0]

@@ -96,6 +96,8 @@ class UploadAdmission:
                 is_congested = is_congested and await measure_queue_delay() > MAX_QUEUE_DELAY_S
                 await asyncio.sleep(now_s + PROBE_INTERVAL_S - time.monotonic())
             self._window.record_link_state(is_congested, now_s)
+            if owner := self._worker.owner:
+                owner.partition.planner.pending_gateways = self._window.list_gateways()
             for key, held in list(self._held.items()):
                 if now_s > held.arrived_at_s + MAX_HOLD_S or self._worker.owner is None:
                     self._dismiss_request(key, UploadAction.ASK_AGAIN)
