@@ -102,6 +102,7 @@ async def run_shard(options: argparse.Namespace, stored: argparse.Namespace) -> 
         hosts = {
             address.name: HostClient((address.host, stored.report_port), secret)
             for address in testbed.client_config.all_replicas
+            if options.shard == 0
         }
         testbed = dataclasses.replace(testbed, generators=pool, hosts=hosts, link_mbps=stored.link_mbps)
         if options.shard == 0:

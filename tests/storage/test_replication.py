@@ -389,11 +389,12 @@ async def test_repair_waits_for_the_end_of_a_round_or_its_limit(
 
 
 async def test_catch_up_is_throttled_while_a_peer_runs_a_round(replicas, monkeypatch):
-    monkeypatch.setattr(repair, "THROTTLED_BYTES_PER_S", 1e-6)
+    monkeypatch.setattr(repair, "THROTTLED_TIME_FRACTION", 1e-9)
+    monkeypatch.setattr(repair, "MAX_THROTTLING_DELAY_S", 3600.0)
     refs = [store_blob(replicas[1:], 1, bytes([index])) for index in range(repair.FETCH_CONCURRENCY + 1)]
     is_round_active = Mock(return_value=True)
     tasks = asyncio.gather(replicas[1].store.run_repair(is_round_active), replicas[0].store.catch_up(False))
-    await wait_until(lambda: sum(map(replicas[0].has_blob, refs)) >= repair.FETCH_CONCURRENCY)
+    await wait_until(lambda: any(map(replicas[0].has_blob, refs)))
     call_count = is_round_active.call_count
     await wait_until(lambda: is_round_active.call_count > call_count + 10)
     tasks.cancel()

@@ -29,7 +29,9 @@ FETCH_CONCURRENCY = 3
 REPAIR_INTERVAL_S = 5.0
 MAX_REPAIR_INTERVAL_S = 120.0  # While the listings are equal.
 MAX_ROUND_DELAY_S = 720.0  # A round and its fetches postpone a comparison. It exceeds the default deadline.
-THROTTLED_BYTES_PER_S = 20e6  # Of a replica's copies: a sixth of a 1 Gbit/s link.
+# Throttled, a replica copies for this part of the time. That leaves room for etcd on a link of any rate.
+THROTTLED_TIME_FRACTION = 0.3
+MAX_THROTTLING_DELAY_S = 20.0  # Per blob.
 THROTTLING_PERIOD_S = 60.0  # After a peer has reported a round in progress.
 FULL_COMPARISON_INTERVAL_S = 3600.0
 IN_FLIGHT_DELAY_S = 1.0
@@ -203,7 +205,7 @@ class Repairer:
             self._has_differences |= bool(refs)
             if refs and round_id in live_round_ids:
                 await asyncio.sleep(IN_FLIGHT_DELAY_S)  # Most of them are being written right now.
-            await self._ensure_local_copies([peer], refs)
+            await self._ensure_local_copies([peer], refs, is_urgent=False)
         return _Comparison(min(live_round_ids, default=previous.first_round_id), times_ns)
 
     async def _scrub_round(self, round_id: int) -> None:
@@ -252,7 +254,9 @@ class Repairer:
         refs = (parse_file_name(self._local.partition, round_id, name) for name in file_names)
         return set(filter(self._local.is_retained, refs))
 
-    async def _ensure_local_copies(self, peers: Sequence[PeerReplica], refs: Collection[BlobRef]) -> None:
+    async def _ensure_local_copies(
+        self, peers: Sequence[PeerReplica], refs: Collection[BlobRef], is_urgent: bool = True
+    ) -> None:
         """Make `refs`, all of one round, intact and durable on the local disk."""
         if not refs:
             return
@@ -261,29 +265,37 @@ class Repairer:
         if not missing_refs:
             return
 
+        def is_throttled() -> bool:
+            return not is_urgent or time.monotonic() < self._throttled_until_s
+
         async def copy_remaining_blobs() -> None:
             while missing_refs:
-                await self._copy_blob(peers, missing_refs.pop())
+                read_s = await self._copy_blob(peers, missing_refs.pop())
+                if is_throttled():
+                    period_s = read_s * self._peer_set.count_colocated_partitions() / THROTTLED_TIME_FRACTION
+                    await asyncio.sleep(min(period_s - read_s, MAX_THROTTLING_DELAY_S))
 
         try:
-            await asyncio.gather(*(copy_remaining_blobs() for _ in range(FETCH_CONCURRENCY)))
+            concurrency = 1 if is_throttled() else FETCH_CONCURRENCY
+            await asyncio.gather(*(copy_remaining_blobs() for _ in range(concurrency)))
         finally:
             missing_refs.clear()  # After one failure, the other copies stop too.
         with suppress(UnavailableError):
             await self._local.measure_round(round_id)  # A file that was lost has been counted before.
 
-    async def _copy_blob(self, peers: Sequence[PeerReplica], ref: BlobRef) -> None:
+    async def _copy_blob(self, peers: Sequence[PeerReplica], ref: BlobRef) -> float:
+        """Return the time for which the copy used the link."""
         if not self._local.is_retained(ref):
-            return
+            return 0.0
         final_errors: tuple[type[UnavailableError], ...] = (BlobNotFoundError, *self._skipped_errors)
+        started_at_s = time.monotonic()
         try:
             _, data = await read_with_hedging(peers, ref)
         except final_errors as error:
             # A retry would not find it either: it has expired since the listing, or is corrupt.
             if self._local.is_retained(ref):
                 logger.warning("blob_not_copied", cause=str(error))
-        else:
-            await self._local.write_blob(ref, data)
-            if time.monotonic() < self._throttled_until_s:
-                copy_count = FETCH_CONCURRENCY * self._peer_set.count_colocated_partitions()
-                await asyncio.sleep(copy_count * len(data) / THROTTLED_BYTES_PER_S)
+            return 0.0
+        read_s = time.monotonic() - started_at_s
+        await self._local.write_blob(ref, data)
+        return read_s
