@@ -61,7 +61,7 @@ class Owner:
     """The owner's steps. `cpu_s` has their time by phase."""
 
     def __init__(self, control: Control, blob_directory: Path) -> None:
-        self.partition, self.cpu_s, self.small_commit_s = Partition(0, control.model.layout), Counter(), []
+        self.partition, self.cpu_s, self.small_commit_s = Partition(0), Counter(), []
         self._blob_directory, ref = blob_directory, BlobRef(0, BlobKind.MODEL, 0, "")
         self.reply_checksum = 0  # An optimization must not change it.
         entry = rounds.build_initial_round(control.settings, ref, ref, 0.0)
@@ -335,8 +335,7 @@ def replay_as_standby(options: argparse.Namespace, blob_directory: Path, refs: l
         return figures
 
     prepare_process(options)
-    with options.trace.open("rb") as trace:
-        return asyncio.run(follow_log(Partition(0, pickle.load(trace).model.layout)))
+    return asyncio.run(follow_log(Partition(0)))
 
 
 def main() -> None:

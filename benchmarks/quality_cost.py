@@ -23,7 +23,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--gateways", type=int, default=7500)
     gateways, model = range(parser.parse_args().gateways), ModelSettings()
-    partition, sums = Partition(0, model.layout), LossSums(48, 22.0, 60.0, 33.0)
+    partition, sums = Partition(0), LossSums(48, 22.0, 60.0, 33.0)
     fields = {"label_policy": LabelPolicy.RANDOMIZED, "scores": Scores(sums, sums)}
     partition.registry.register_gateways(
         [GatewayEntry(f"farm{index}", "g", 1, 1, GatewayProfile(60, 4, 4.0), **fields) for index in gateways]
@@ -33,7 +33,7 @@ def main() -> None:
 
     def add_batches() -> None:
         for gateway in gateways:
-            partition.update_sizes.add_batch(gateway, block_sums, 1)
+            partition.update_sizes.add_batch(0, gateway, block_sums, 1)
 
     def assess_round() -> None:
         encoded = encode_stored(collect_figures(partition, control, 0.0))

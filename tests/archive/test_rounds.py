@@ -12,7 +12,7 @@ from joulefed.protocol.messages import GatewayProfile
 from joulefed.protocol.operator import RoundKind, RoundSummary, Stall
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 from joulefed.protocol.speed import Resource, SlowReplica
-from tests.support.messages import MODEL, SENSOR_PROFILE
+from tests.support.messages import SENSOR_PROFILE
 
 FARM_IDS, FARM_SIZE, QUORUM = ("east", "north", "west"), 20, 45
 NORTH = np.arange(FARM_SIZE, 2 * FARM_SIZE)
@@ -21,7 +21,7 @@ NORTH = np.arange(FARM_SIZE, 2 * FARM_SIZE)
 def build_partition(farm_ids=FARM_IDS, index=0):
     """Return a round in which each farm's sensors start an offload a second apart, and each takes 2 s."""
     partition, profile = (
-        Partition(index, MODEL.layout),
+        Partition(index),
         replace(SENSOR_PROFILE, train_s=60.0, raw_bytes=12_500),
     )
     ledger, registry = partition.ledger, partition.registry
@@ -199,7 +199,7 @@ def test_partition_that_missed_the_round_is_not_blamed_on_its_farms():
 
 def test_round_without_any_gateway_is_explained():
     summary = replace(close_round(build_partition()).summary, publish_delay_s=None, update_count=0)
-    explanation = explain_facts(collect_facts([Partition(0, MODEL.layout)], summary, 0.0), None, None)
+    explanation = explain_facts(collect_facts([Partition(0)], summary, 0.0), None, None)
     assert (explanation.limit, explanation.farms) == (None, ())
 
 

@@ -36,7 +36,7 @@ class MemoryLog:
         self.blobs = {}
         self.now_s = 0.0
         self.clock_stepped_at_s = -np.inf
-        self.partition = Partition(0, MODEL.layout)
+        self.partition = Partition(0)
         settings = RoundSettings(quorum=quorum)
         self.control = Control(partition_count=1, model=MODEL, settings=settings, is_paused=False)
         model = self.store_model(0, 0, np.zeros(MODEL.parameter_count, np.float32))

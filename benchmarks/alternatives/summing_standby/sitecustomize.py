@@ -19,7 +19,9 @@ if "joulefed.coordinator" in sys.orig_argv:
         segments = partition.update_segments
         if worker.owner is None and segments:
             if worker.index not in summers or summers[worker.index].segments[0] != segments[0]:
-                summers[worker.index] = RoundSummer(worker.blobs.read_blob, {0: partition.layout})
+                summers[worker.index] = RoundSummer(
+                    worker.blobs.read_blob, {0: worker.tracker.view.control.model.layout}
+                )
             for ref in segments[len(summers[worker.index].segments) :]:
                 summers[worker.index].add_segment(ref)
         return partition

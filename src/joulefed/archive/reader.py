@@ -80,7 +80,7 @@ async def _load_partition(
     while data and (earlier := decode_stored(data, RoundSegments)).segments:
         segments = earlier.segments + segments
         data = await _fetch_predecessor(client, earlier.previous, index)
-    partition = Partition(index, archived.model.layout)
+    partition = Partition(index)
     is_logged = bool(segments)
     if data:
         checkpoint = decode_stored(data, Checkpoint)
@@ -88,9 +88,7 @@ async def _load_partition(
             raise InputError(
                 f"round {round_id} precedes the upgrade, and its release did not record its jobs"
             )
-        partition = Partition.load_checkpoint(
-            checkpoint, BlobRef(index, BlobKind.CHECKPOINT, round_id, ""), partition.layout
-        )
+        partition = Partition.load_checkpoint(checkpoint, BlobRef(index, BlobKind.CHECKPOINT, round_id, ""))
         is_logged |= checkpoint.previous is not None
     for segment in segments:
         partition.apply_segment(segment, BlobRef(index, BlobKind.SEGMENT, segment.round_id, ""))

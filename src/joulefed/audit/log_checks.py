@@ -68,7 +68,7 @@ class LogChecker:
         Return the id of the first round whose log is complete.
         """
         read_blob, first_round_id = cache_blobs(self._read_blob), round_ids.start
-        position, layout = self._view.heads[index].position, self._view.control.model.layout
+        position = self._view.heads[index].position
         floor = self._view.heads[index].get_floors().decisions
         is_base_found = has_parent = False
 
@@ -82,13 +82,13 @@ class LogChecker:
             return True
 
         refs = await list_log(read_blob, position.newest, is_included, stop_at_checkpoint=False)
-        partition = Partition(index, layout) if floor == 0 and not has_parent else None
+        partition = Partition(index) if floor == 0 and not has_parent else None
         for ref in takewhile(lambda ref: ref.round_id < round_ids.stop, refs):
             if ref.kind is BlobKind.CHECKPOINT:
                 if partition is None and not has_parent:
                     first_round_id = max(first_round_id, ref.round_id + 1)
                 checkpoint = decode_stored(await read_blob(ref), Checkpoint)
-                partition = Partition.load_checkpoint(checkpoint, ref, layout)
+                partition = Partition.load_checkpoint(checkpoint, ref)
                 ended = checkpoint.retained_rounds.get(ref.round_id) if ref.round_id in round_ids else None
                 if ended and ended.receipts and ended.receipts.partition == index:
                     await read_blob(ended.receipts)  # Without it, a retry of a saved batch gets no answer.

@@ -21,12 +21,13 @@ class Outlier(msgspec.Struct, frozen=True):
     cause: OutlierCause
     value: float
     typical_value: float
+    model_name: str | None = None  # Of the updates, if the cluster has several models.
 
     def describe_cause(self) -> str:
         measure = (
             "loss on its newest observations"
             if self.cause is OutlierCause.LOSS
-            else "norm of its mean update"
+            else "norm of its mean update" + (f" of {self.model_name!r}" if self.model_name else "")
         )
         return (
             f"Farm {self.farm_id!r} stands out at gateway {self.gateway_id!r}: "
@@ -51,5 +52,7 @@ class GatewayFigures(msgspec.Struct, frozen=True):
     names: list[tuple[str, str]]  # (farm_id, gateway_id)
     rows: bytes  # One `coordinator.state.quality.FIGURES_DTYPE` per name.
     has_randomized_labels: bool = False  # At any gateway with scores.
+    # By model name, or "" for the only one: a `coordinator.state.quality.SIZES_DTYPE` per name.
+    update_sizes: dict[str, bytes] = {}
     validations: dict[int, ValidationFigures] = {}  # By model id, for the models that hold out labels.
     comparisons: dict[int, list[list[Comparison]]] = {}  # By candidate's id, then by farm, then by gateway.

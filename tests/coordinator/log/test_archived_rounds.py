@@ -82,7 +82,7 @@ async def test_every_round_is_explained_audited_and_replayed_without_a_checkpoin
     assert {item.receipt for item in (await pilot.send_request(batch)).refusals} == {receipt}
     report = await pilot.audit_log()
     assert (report.violations, report.round_count, report.recomputed_count) == ([], 10, 10)
-    standby = await replay_log(worker.blobs.read_blob, Partition(0, MODEL.layout), owned.position.newest)
+    standby = await replay_log(worker.blobs.read_blob, Partition(0), owned.position.newest)
     assert (standby.position, standby.retained_rounds) == (owned.position, owned.retained_rounds)
     assert standby.build_checkpoint(None, 0) == owned.build_checkpoint(None, 0)
 

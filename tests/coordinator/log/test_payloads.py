@@ -29,7 +29,7 @@ async def test_standby_reads_no_payload(pilot):
     accepted = await pilot.send_request(await pilot.open_round())
     newest = pilot.worker.tracker.view.heads[0].position.update_segment
 
-    standby = await replay_log(read_blob, Partition(0, MODEL.layout), newest)
+    standby = await replay_log(read_blob, Partition(0), newest)
 
     assert set(standby.receipts.values()) == {accepted.receipt}
     assert len(await read_blob(newest)) < BATCH_BYTES / 100

@@ -10,7 +10,7 @@ from joulefed.coordinator.log.replay import replay_log
 from joulefed.coordinator.log.staging import BatchStager
 from joulefed.coordinator.state.partition import Partition
 from joulefed.errors import UnavailableError
-from joulefed.protocol.settings import MAX_PARAMETER_COUNT, ModelLayout
+from joulefed.protocol.settings import MAX_PARAMETER_COUNT, ModelSettings
 from joulefed.storage.backlog import Backlog
 from joulefed.storage.blobs import compute_digest
 from joulefed.storage.refs import BlobKind, BlobRef
@@ -63,9 +63,7 @@ async def test_standby_reads_each_segment_once_and_no_staged_batch(log):
         read_refs.append(ref)
         return log.blobs[ref]
 
-    standby = await replay_log(
-        log.read_blob, Partition(0, log.partition.layout), log.partition.position.newest
-    )
+    standby = await replay_log(log.read_blob, Partition(0), log.partition.position.newest)
     stager, segment = BatchStager(log.partition, MemoryBlobStore(log.blobs)), build_update_segment(log)
     await stager.stage_batch(BATCH, log.view)
     ref, read_refs = log.store_blob(BlobKind.SEGMENT, 1, stager.build_stored_segment(segment, log.view)), []
@@ -96,7 +94,8 @@ async def test_staged_batches_of_the_largest_model_leave_backlog_for_a_segment(l
                 await asyncio.Future()
 
     store, batch = StalledBlobStore(), replace(BATCH, sums=bytes(4 * MAX_PARAMETER_COUNT))
-    stager = BatchStager(Partition(0, ModelLayout(1, MAX_PARAMETER_COUNT)), store)
+    stager = BatchStager(Partition(0), store)
+    log.control = replace(log.control, model=ModelSettings(parameter_count=MAX_PARAMETER_COUNT))
     writes = [
         *(stager.stage_batch(batch, log.view) for _ in range(8)),
         store.write_to_majority(BlobKind.SEGMENT, 1, b""),
@@ -112,8 +111,7 @@ def test_each_job_permits_one_staged_batch(log):
     stager = BatchStager(log.partition, None)
     for batch in (replace(BATCH, sums=b"small"), replace(BATCH, round_id=2), build_constant_batch(1, 0, "z")):
         assert not stager.claim_batch(GATEWAY, batch, log.view)
-    assert not stager.claim_batch(
-        GATEWAY, replace(BATCH, sums=bytes(2**20)), log.view
-    )  # Larger than the model.
+    larger_than_model = replace(BATCH, sums=bytes(2**20))
+    assert not stager.claim_batch(GATEWAY, larger_than_model, log.view)
     assert not stager.claim_batch(replace(GATEWAY, farm_id="other"), BATCH, log.view)
     assert [stager.claim_batch(GATEWAY, BATCH, log.view) for _ in range(2)] == [True, False]

@@ -15,7 +15,7 @@ from joulefed.protocol.messages import Accepted, CheckIn, CheckIns, Declare, Los
 from joulefed.protocol.outcomes import Mode, PolicyName
 from joulefed.protocol.settings import RoundSettings
 from tests.support.memory_log import GATEWAY, MemoryLog
-from tests.support.messages import GATEWAY_PROFILE, MODEL, SENSOR_PROFILE, build_constant_batch
+from tests.support.messages import GATEWAY_PROFILE, SENSOR_PROFILE, build_constant_batch
 
 EXTREME_VALUES = {float: [0.0, 5e-324, 1e-30, 1.0, MAX_QUANTITY], int: [0, 1, 2**31 - 1]}
 SENDERS = {name: replace(GATEWAY, name=name) for name in "gh"}
@@ -71,7 +71,7 @@ async def test_extreme_values_commit_and_replay(policy):
         for sensor_id, sender in jobs.items():
             batch = build_constant_batch(round_id, log.entry.version, [sensor_id])
             assert isinstance(log.send_request(batch, sender), Accepted)
-        replayed = await replay_log(log.read_blob, Partition(0, MODEL.layout), log.partition.position.newest)
+        replayed = await replay_log(log.read_blob, Partition(0), log.partition.position.newest)
         assert replayed.position == log.partition.position
         update_count += (await log.end_round()).update_count
     assert update_count > 0

@@ -47,7 +47,7 @@ async def test_new_gateway_takes_the_place_of_a_revoked_or_long_silent_one(is_re
     assert isinstance(log.send_request(CONNECT, build_gateway(16)), Connected)
     log.connect_gateway(build_gateway(16))
     assert log.send_request(CONNECT, build_gateway(17)).code is ErrorCode.LIMIT_EXCEEDED
-    follower = await replay_log(log.read_blob, Partition(0, MODEL.layout), log.partition.position.newest)
+    follower = await replay_log(log.read_blob, Partition(0), log.partition.position.newest)
     assert follower.registry.find_gateway("farm", "g16").slot == 3
     assert follower.registry.find_gateway("farm", "g3") is None
 
@@ -69,7 +69,7 @@ async def test_long_silent_sensor_is_forgotten_and_it_or_a_successor_starts_afre
     assert reply.decisions[0].budget_j == 7.0
     (decision,) = log.send_request(build_check_ins("c", sequence=9, profile=None)).decisions
     assert (decision.reason is DecisionReason.UNREGISTERED) == (sensor_id != "c")
-    follower = await replay_log(log.read_blob, Partition(0, MODEL.layout), log.partition.position.newest)
+    follower = await replay_log(log.read_blob, Partition(0), log.partition.position.newest)
     assert follower.registry.farms[GATEWAY.farm_id].sensors == {"a": 0, "b": 1, sensor_id: 2}
 
 

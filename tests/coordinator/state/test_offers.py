@@ -23,7 +23,6 @@ from tests.support.memory_farm import allow_offers_with_siblings
 from tests.support.memory_log import GATEWAY, MemoryLog, build_segment, start_round
 from tests.support.messages import (
     GATEWAY_PROFILE,
-    MODEL,
     SENSOR_PROFILE,
     build_check_ins,
     build_constant_batch,
@@ -40,7 +39,7 @@ def send_report(log, sequence, connection_number=1, released_ids=""):
 
 async def fail_over(log):
     deposed = log.partition
-    log.partition = await replay_log(log.read_blob, Partition(0, MODEL.layout), deposed.position.newest)
+    log.partition = await replay_log(log.read_blob, Partition(0), deposed.position.newest)
     assert encode_ledger(log.partition.ledger) == encode_ledger(deposed.ledger)
 
 

@@ -5,11 +5,13 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.coordinator.state.quality import assess_quality, collect_figures
+from joulefed.learning.block_sums import BlockSums
 from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.messages import Accepted, Declare, LossSums, Scores
 from joulefed.protocol.outcomes import LabelPolicy, Mode
 from joulefed.protocol.quality import MAX_LISTED_OUTLIER_COUNT, Quality
+from tests.coordinator.state.test_model_commands import add_model
 from tests.support.memory_log import MemoryLog
 from tests.support.messages import GATEWAY_PROFILE, build_check_ins, build_constant_batch
 
@@ -114,3 +116,14 @@ async def test_farm_with_far_larger_updates_is_named_although_it_reports_no_loss
         log.now_s += 5.0
     await log.sum_updates()
     assert list_outliers(log) == [("farm0", "updates")]
+
+
+def test_farm_with_far_larger_updates_of_an_added_model_is_named_with_it():
+    values = [0.3, 0.01, -0.02, 0.03, -0.04, 0.02]
+    log = create_log([None] * len(values))
+    add_model(log, "frost")
+    for farm, value in enumerate(values):
+        log.send_request(build_check_ins(["a"]), get_sender(farm))
+        sums = BlockSums(np.zeros(1, np.uint32), np.ones(1), np.full((1, 16), value, np.float32))
+        log.partition.update_sizes.add_batch(1, farm, sums, 1)
+    assert [(item.farm_id, item.model_name) for item in assess_log(log).outliers] == [("farm0", "frost")]

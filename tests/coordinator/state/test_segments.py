@@ -22,7 +22,6 @@ from tests.support.memory_log import GATEWAY, MemoryLog, build_segment, start_ro
 from tests.support.messages import (
     CONNECT,
     GATEWAY_PROFILE,
-    MODEL,
     SENSOR_PROFILE,
     build_check_ins,
     build_constant_batch,
@@ -126,7 +125,7 @@ def test_invalid_connections_are_rejected():
 
 async def test_replay_rebuilds_the_state_of_the_owner():
     log = start_round()
-    follower = await replay_log(log.read_blob, Partition(0, MODEL.layout), log.partition.position.newest)
+    follower = await replay_log(log.read_blob, Partition(0), log.partition.position.newest)
     log.send_request(build_constant_batch(1, 0, "abc"))
     await log.end_round()
     log.open_round()
@@ -157,6 +156,6 @@ async def test_defect_of_the_selector_stops_neither_the_owner_nor_a_successor(mo
     assert "ZeroDivisionError" in segment.planner_error
     log.commit_segment(segment)
     assert isinstance(log.partition.planner.pop_error(), ZeroDivisionError)
-    follower = await replay_log(log.read_blob, Partition(0, MODEL.layout), log.partition.position.newest)
+    follower = await replay_log(log.read_blob, Partition(0), log.partition.position.newest)
     assert follower.planner.pop_error() is None and follower.position == log.partition.position
     assert (await log.end_round()).assigned_count == 3

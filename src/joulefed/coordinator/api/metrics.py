@@ -125,6 +125,11 @@ def sample_cluster(status: ClusterStatus, last_round: RoundSummary) -> list[Samp
         ("round_id", "Id of the newest round.", status.round_id),
         ("model_version", "Newest published version.", status.model_version),
         ("paused", "1 if the operator has paused rounds.", status.is_paused),
+        (
+            "slow_replica",
+            "A replica that is far slower than the others, and has handed over its partitions.",
+            [{"name": item.name, "resource": item.resource.value} for item in status.slow_replicas],
+        ),
         ("sensors", "Registered sensors.", status.sensor_count),
         ("gateways", "Registered gateways.", status.gateway_count),
         ("round_quorum", "Quorum of the newest round.", status.quorum),
@@ -180,10 +185,12 @@ def sample_models(models: Sequence[ModelStatus], last_outcomes: Iterable[ModelOu
 
 
 def sample_quality(quality: Quality, quarantined_farm_ids: frozenset[str]) -> list[Sample]:
+    # A gateway can stand out in several models.
+    keys = dict.fromkeys((item.farm_id, item.gateway_id, item.cause.value) for item in quality.outliers)
     outliers = [
-        {"farm": outlier.farm_id, "gateway": outlier.gateway_id, "cause": outlier.cause.value}
-        for outlier in quality.outliers
-        if outlier.farm_id not in quarantined_farm_ids
+        {"farm": farm_id, "gateway": gateway_id, "cause": cause}
+        for farm_id, gateway_id, cause in keys
+        if farm_id not in quarantined_farm_ids
     ]
     figures = [
         ("scored_observations", "Observations in the fleet's loss.", quality.observation_count),

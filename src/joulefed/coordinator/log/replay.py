@@ -41,7 +41,7 @@ async def replay_log(read_blob: BlobReader, partition: Partition, newest: BlobRe
             if applied is not None and checkpoint.previous == applied:
                 partition.apply_checkpoint(checkpoint, ref)
             else:
-                partition = Partition.load_checkpoint(checkpoint, ref, partition.layout, partition.index)
+                partition = Partition.load_checkpoint(checkpoint, ref, partition.index)
         else:
             partition.apply_segment(decode_stored(await read_blob(ref), StoredSegment), ref)
     return partition

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Mapping
 from contextlib import suppress
+from functools import cache
 
 from joulefed.coordinator.log.formats import Segment, StoredBatch, StoredSegment, convert_struct
 from joulefed.coordinator.log.records import View
@@ -24,13 +25,25 @@ MAX_CONCURRENT_WRITE_COUNT = 8
 HEDGE_DELAY_S = 1.0
 
 
+def _measure_largest_model(view: View) -> int:
+    """Return the bytes of the largest model that the newest round trains."""
+    models = (view.control.models[model_id] for model_id in view.round.due_models)
+    return VALUE_DTYPE.itemsize * max((model.specification.parameter_count for model in models), default=1)
+
+
+def _create_write_slots(model_bytes: int) -> asyncio.Semaphore:
+    """A backlog that staged batches fill would refuse the segment that commits them."""
+    write_count = max(backlog.MAX_BYTES // (2 * model_bytes), 1)
+    return asyncio.Semaphore(min(write_count, MAX_CONCURRENT_WRITE_COUNT))
+
+
 class BatchStager:
     """Stores a batch as a blob of its own. Only a committed segment that refers to the blob accepts it."""
 
     def __init__(self, partition: Partition, blobs: ReplicatedBlobStore) -> None:
         self._partition = partition
         self._blobs = blobs
-        self._write_slots = asyncio.Semaphore()
+        self._get_write_slots = cache(_create_write_slots)
         self._round_id = 0
         self._claimed_sensors: set[int] = set()
         self._epoch_revisions: dict[bytes, Mapping[str, int]] = {}  # By batch digest, before the write.
@@ -40,15 +53,10 @@ class BatchStager:
         partition = self._partition
         if len(batch.sums) <= MAX_INLINE_SUMS_BYTES or batch.round_id != partition.position.round_id:
             return False
-        models = (view.control.models[model_id] for model_id in view.round.due_models)
-        model_bytes = VALUE_DTYPE.itemsize * max(model.specification.parameter_count for model in models)
-        if len(batch.sums) > model_bytes:
+        if len(batch.sums) > _measure_largest_model(view):
             return False
         if batch.round_id != self._round_id:
             self._round_id, self._claimed_sensors, self._epoch_revisions = batch.round_id, set(), {}
-            # A backlog that staged batches fill would refuse the segment that commits them.
-            write_count = max(backlog.MAX_BYTES // (2 * model_bytes), 1)
-            self._write_slots = asyncio.Semaphore(min(write_count, MAX_CONCURRENT_WRITE_COUNT))
         sensor = find_member_indexes(partition.registry, sender.farm_id, batch)[0]
         if sensor == UNKNOWN_SENSOR or sensor in self._claimed_sensors:
             return False
@@ -60,7 +68,7 @@ class BatchStager:
     async def stage_batch(self, batch: Batch, view: View) -> bytes | None:
         """Write `batch` to a majority, and return its digest. If that fails, its segment will contain it."""
         with suppress(UnavailableError):
-            async with self._write_slots:
+            async with self._get_write_slots(_measure_largest_model(view)):
                 ref = await self._blobs.write_to_majority(
                     BlobKind.BATCH, batch.round_id, encode_message(batch), HEDGE_DELAY_S
                 )

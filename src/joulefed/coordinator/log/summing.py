@@ -17,7 +17,6 @@ from joulefed.learning.aggregation import Accumulator
 from joulefed.learning.block_sums import BatchDecoder, BlockSums, decode_block_sums, measure_unpacked_size
 from joulefed.learning.farm_weights import FarmScales, PartitionAccumulator, PartitionSums, add_correction
 from joulefed.protocol.messages import Batch
-from joulefed.protocol.models import DEFAULT_MODEL_ID
 from joulefed.protocol.settings import ModelLayout
 from joulefed.runtime.tasks import BackgroundTasks, gather_or_cancel
 from joulefed.runtime.threads import ResultT, run_computation
@@ -166,8 +165,9 @@ class RoundSummer:
             self._summed_segment_count += 1
         if self._update_sizes is not None:
             for (accepted, _), first_row in zip(items, first_rows, strict=True):
-                if accepted.model_id == DEFAULT_MODEL_ID:
-                    self._update_sizes.add_batch(accepted.gateway, first_row, len(accepted.sensors))
+                self._update_sizes.add_batch(
+                    accepted.model_id, accepted.gateway, first_row, len(accepted.sensors)
+                )
 
     def _add_batch(self, accepted: AcceptedBatch, decoder: BatchDecoder | None) -> BlockSums:
         """Return the batch's first block. This may run in a thread."""

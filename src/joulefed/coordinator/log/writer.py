@@ -122,7 +122,7 @@ class LogWriter:
             checkpoint = partition.build_checkpoint(await self._store_receipts(), retained_round_id)
         ref = await self._write_blob(BlobKind.CHECKPOINT, checkpoint.round_id, checkpoint)
         # The leader sums the heads once all have split, so this one must not count the farms that it drops.
-        split = Partition.load_checkpoint(checkpoint, ref, partition.layout) if is_split else None
+        split = Partition.load_checkpoint(checkpoint, ref) if is_split else None
         await self._advance_head(replace(checkpoint.position, newest=ref), view, split)
         partition.apply_checkpoint(checkpoint, ref)
         self._is_head_outdated = True

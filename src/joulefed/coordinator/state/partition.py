@@ -26,7 +26,6 @@ from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Receipt
 from joulefed.protocol.models import get_model_index
 from joulefed.protocol.outcomes import Mode
-from joulefed.protocol.settings import ModelLayout
 from joulefed.storage.refs import BlobRef
 
 
@@ -76,15 +75,14 @@ def record_inputs(ledger: Ledger, segment: StoredSegment) -> tuple[Reports, Plan
 
 
 class Partition:
-    def __init__(self, index: int, layout: ModelLayout) -> None:
+    def __init__(self, index: int) -> None:
         self.index = index
-        self.layout = layout
         self.position = LogPosition()
         self.registry = Registry()
         self.ledger = Ledger()
         self.planner = GuardedPlanner(self.ledger, seed=index)
         self.retained_rounds: dict[int, RetainedRound] = {}
-        self.update_sizes = UpdateSizes(layout)
+        self.update_sizes = UpdateSizes()
         # Since the last checkpoint.
         self.segment_count = 0
         self.archive_count = 0
@@ -103,11 +101,9 @@ class Partition:
         return self.ledger.spec is not None
 
     @classmethod
-    def load_checkpoint(
-        cls, checkpoint: Checkpoint, ref: BlobRef, layout: ModelLayout, index: int | None = None
-    ) -> "Partition":
+    def load_checkpoint(cls, checkpoint: Checkpoint, ref: BlobRef, index: int | None = None) -> "Partition":
         """`index` differs from `ref.partition` if a new partition starts from its parent's log."""
-        partition = cls(ref.partition if index is None else index, layout)
+        partition = cls(ref.partition if index is None else index)
         partition._load_state(checkpoint)
         partition.apply_checkpoint(checkpoint, ref)
         return partition
@@ -115,10 +111,8 @@ class Partition:
     def _load_state(self, checkpoint: Checkpoint) -> None:
         state, self.position = checkpoint.decompress_state(), checkpoint.position
         self.registry, profile_orders = decode_registry(state.registry, checkpoint.round_id)
-        self.ledger, self.update_sizes = (
-            decode_ledger(state.ledger or state.planner),
-            UpdateSizes(self.layout),
-        )
+        self.ledger = decode_ledger(state.ledger or state.planner)
+        self.update_sizes = UpdateSizes()
         self.planner = GuardedPlanner(self.ledger, seed=self.index)
         if profile_orders:
             # Earlier releases kept the profile of an erased sensor, whose counters are now below its own.

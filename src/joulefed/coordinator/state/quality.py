@@ -1,7 +1,7 @@
 """The fleet's loss, and the gateways whose loss or updates stand out (journal/model-quality.md). No I/O."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import chain, zip_longest
 from statistics import NormalDist
 
@@ -19,9 +19,8 @@ from joulefed.protocol.quality import MAX_LISTED_OUTLIER_COUNT, GatewayFigures, 
 
 _SUMS_DTYPE = np.dtype([(name, "<f8") for name in LossSums.__struct_fields__])
 _NO_SUMS = (0,) * len(LossSums.__struct_fields__)
-FIGURES_DTYPE = np.dtype(
-    [("week", _SUMS_DTYPE), ("newest", _SUMS_DTYPE), ("updated_sensor_count", "<f8"), ("update_norm", "<f8")]
-)
+FIGURES_DTYPE = np.dtype([("week", _SUMS_DTYPE), ("newest", _SUMS_DTYPE)])
+SIZES_DTYPE = np.dtype([("updated_sensor_count", "<f8"), ("update_norm", "<f8")])
 
 MIN_COMPARED_GATEWAY_COUNT = 5  # For a median that one farm cannot move far.
 MIN_OBSERVATION_COUNT = 16
@@ -35,25 +34,31 @@ FALSE_ALARM_PROBABILITY = 0.001  # Per round, that the updates of any honest far
 
 def collect_figures(partition: Partition, control: Control, now_s: float) -> GatewayFigures:
     registry = partition.registry
-    update_counts, norms = (
-        array.tolist() for array in partition.update_sizes.measure_sizes(registry.gateway_count)
-    )
-    names, rows = [], []
+    names = []
+    rows = []
+    indexes = []
+    sensor_counts = []
     has_randomized_labels = False
     for gateway in registry.list_active_gateways(control.revoked_serials, now_s):
-        entry, index = gateway.entry, gateway.index
+        entry = gateway.entry
         if entry.farm_id not in control.quarantined_farm_ids:
             sums = map(astuple, (entry.scores.week, entry.scores.newest)) if entry.scores else (_NO_SUMS,) * 2
             has_randomized_labels |= bool(entry.scores) and entry.label_policy is LabelPolicy.RANDOMIZED
             names.append((entry.farm_id, entry.gateway_id))
-            rows.append(
-                (*sums, min(update_counts[index], len(registry.farms[entry.farm_id].sensors)), norms[index])
-            )
+            rows.append(tuple(sums))
+            indexes.append(gateway.index)
+            sensor_counts.append(len(registry.farms[entry.farm_id].sensors))
     models = control.active_models.values()
+    update_sizes = {}
+    for model in models:
+        update_counts, norms = partition.update_sizes.measure_sizes(model.model_id, registry.gateway_count)
+        sizes = np.column_stack((np.minimum(update_counts[indexes], sensor_counts), norms[indexes]))
+        update_sizes[model.name if control.added_models else ""] = sizes.astype("<f8").tobytes()
     return GatewayFigures(
         names,
         np.array(rows, FIGURES_DTYPE).tobytes(),
         has_randomized_labels,
+        update_sizes,
         {
             model.model_id: collect_validations(registry, control, model, now_s)
             for model in models
@@ -67,15 +72,20 @@ def assess_quality(parts: Sequence[GatewayFigures]) -> Quality:
     names = [name for part in parts for name in part.names]
     rows = np.frombuffer(b"".join(part.rows for part in parts), FIGURES_DTYPE)
     newest, week = (np.array(_compare_losses(rows[window])) for window in ("newest", "week"))
+    comparisons: list[tuple[OutlierCause, str | None, Iterable[Floats]]] = [
+        (OutlierCause.LOSS, None, np.where(newest[0] > newest[2], newest, week))
+    ]
+    for model_name in parts[0].update_sizes:
+        if all(model_name in part.update_sizes for part in parts):  # An owner's view may lag.
+            sizes = np.frombuffer(b"".join(part.update_sizes[model_name] for part in parts), SIZES_DTYPE)
+            comparison = _compare_updates(sizes["update_norm"], sizes["updated_sensor_count"])
+            comparisons.append((OutlierCause.UPDATES, model_name or None, comparison))
     by_cause = []
-    for cause, (values, typical_values, limits) in (
-        (OutlierCause.LOSS, np.where(newest[0] > newest[2], newest, week)),
-        (OutlierCause.UPDATES, _compare_updates(rows["update_norm"], rows["updated_sensor_count"])),
-    ):
+    for cause, name, (values, typical_values, limits) in comparisons:
         indexes = np.argsort(limits - values)[: np.count_nonzero(values > limits)].tolist()
         by_cause.append(
             [
-                Outlier(names[i][0], names[i][1], cause, float(values[i]), float(typical_values[i]))
+                Outlier(names[i][0], names[i][1], cause, float(values[i]), float(typical_values[i]), name)
                 for i in indexes
             ]
         )

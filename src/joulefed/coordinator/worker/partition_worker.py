@@ -291,7 +291,7 @@ class Worker:
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _replay_to_head(self, view: View) -> Partition:
-        partition = self._partition or Partition(self.index, view.control.model.layout)
+        partition = self._partition or Partition(self.index)
         self._partition = await replay_log(
             self.blobs.read_blob, partition, view.heads[self.index].position.newest
         )

@@ -7,8 +7,8 @@ const formatLoss = ({ loss, loss_standard_error }) => `${loss.toFixed(3)} ± ${l
 
 export const findNewestQuality = (rounds) => rounds.find((round) => round.quality)?.quality;
 
-export function describeOutlier({ cause, value, typical_value }) {
-  const measure = cause === "loss" ? "loss" : "update size";
+export function describeOutlier({ cause, value, typical_value, model_name }) {
+  const measure = cause === "loss" ? "loss" : `update size${model_name ? ` for ${model_name}` : ""}`;
   return `its ${measure} stands out: ${value.toPrecision(3)} against ${typical_value.toPrecision(3)}`;
 }
 

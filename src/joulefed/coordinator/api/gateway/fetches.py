@@ -59,8 +59,8 @@ class FetchService:
     def __init__(self, read_blob: BlobReader) -> None:
         self._read_blob = read_blob
         self._servers: dict[int, _VersionServer] = {}  # By model id.
-        # Shared replies with the steps of other models, by the `version_id` of the base and of each version.
-        self._combined_replies: dict[tuple[int, ...], StepSelection] = {}
+        # Shared replies with the steps of other models, by the ids of all their versions.
+        self._combined_replies: dict[tuple[tuple[int, int], ...], StepSelection] = {}
         self._record: BlobRef | None = None
 
     async def build_reply(self, view: View, request: FetchModel, blocks: Blocks) -> ModelReply:
@@ -81,7 +81,8 @@ class FetchService:
         combined = dataclasses.replace(reply, other_models=steps)
         if not server.is_shared(reply, request) or len(self._combined_replies) >= MAX_COMBINED_REPLY_COUNT:
             return combined
-        key = (request.base_id or 0, reply.version_id, *(step.version_id for step in steps))
+        versions = ((step.model_id, step.version_id) for step in steps)
+        key = ((request.base_id or 0, reply.version_id), *versions)
         return self._combined_replies.setdefault(key, combined)
 
     async def _list_other_steps(self, view: View, request: FetchModel) -> tuple[ModelStep, ...]:
