@@ -1,6 +1,7 @@
 """Connects the round core to the daemon's clock, and carries its reports to the coordinator."""
 
 import asyncio
+import math
 from typing import cast
 
 import structlog
@@ -15,6 +16,7 @@ from joulefed.protocol.messages import CheckIn, CheckIns, Decision, Decisions
 from joulefed.protocol.outcomes import DecisionReason, ErrorCode
 
 REQUEST_TIMEOUT_S = 60.0  # Real seconds. Resending sooner would only add to the queue of a congested link.
+MIN_IDLE_S = 120.0  # On a gateway that is short of CPU, background work may take this long.
 
 logger = structlog.get_logger()
 
@@ -27,7 +29,7 @@ class ReportSender:
         self._declarer = declarer
         self._clock = clock
         self._logged_round_id = 0  # Of the last `farm_quarantined`.
-        self._overloaded_round_id = -2  # Of the last `gateway_overloaded`.
+        self._overloaded_round_id = -math.inf  # Of the last `gateway_overloaded`.
         self._was_backhaul_down = False
 
     def answer_check_in(self, check_in: CheckIn) -> Decision:
@@ -50,10 +52,9 @@ class ReportSender:
             )
 
     def is_short_of_cpu(self) -> bool:
-        """Return whether a round is running, and the gateway was overloaded in it or in the one before."""
-        now_s = self._clock.get_time()
-        is_running = self._core.is_taking_part(now_s) and now_s >= self._core.view.opens_at_s
-        return is_running and self._rounds.status.round_id <= self._overloaded_round_id + 1
+        """Return whether a round is near, and the gateway was overloaded in one of the last two."""
+        was_overloaded = self._rounds.status.round_id <= self._overloaded_round_id + 1
+        return was_overloaded and self._core.get_idle_time(self._clock.get_time()) < MIN_IDLE_S
 
     def report_lost_job(self, round_id: int, sensor_id: str) -> None:
         self._core.record_lost_job(round_id, sensor_id, self._clock.get_time())

@@ -40,8 +40,8 @@ class ForecastRecorder(Collector):
         due_s = -math.inf
         while True:
             models = self._forecaster.list_ready_models()
-            is_due = self._clock.get_time() >= due_s and not self._forecaster.must_wait()
-            if models != recorded_models or is_due:
+            delay_s = RECORD_INTERVAL_S if self._forecaster.must_wait() else 0.0
+            if models != recorded_models or self._clock.get_time() >= due_s + delay_s:
                 recorded_models = models
                 due_s = self._clock.get_time() + RECORD_INTERVAL_S
                 self._forecasts = await self._forecaster.compute_forecasts()
