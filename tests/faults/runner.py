@@ -4,7 +4,7 @@ import asyncio
 import random
 import statistics
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Sequence
 from pathlib import Path
 
@@ -12,7 +12,7 @@ import msgspec
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.errors import JoulefedError
-from joulefed.protocol.messages import Accepted, Decisions, ModelBlocks, Refused
+from joulefed.protocol.messages import Accepted, CheckIns, Decisions, ModelBlocks, Refused
 from joulefed.protocol.outcomes import RoundPhase
 from tests.faults.checker import check_history
 from tests.faults.checker.evidence import Violation
@@ -123,6 +123,9 @@ def count_outcomes(history: History) -> Counter:
     )
     counts["rollbacks.confirmed"] = len(history.confirmed_rollbacks)
     counts["requests.revoked"] = len(history.revoked_exchanges)
+    farm_gateway_ids = defaultdict(set)
+    for exchange in history.select_exchanges(CheckIns):
+        farm_gateway_ids[exchange.farm_id].add(exchange.gateway_id)
     for exchange in history.exchanges:
         counts[f"replies.{type(exchange.reply).__name__ if exchange.reply else 'unknown'}"] += 1
         match exchange.reply:
@@ -142,6 +145,8 @@ def count_outcomes(history: History) -> Counter:
                 counts["replies.with_batch_gap"] += exchange.reply.batch_gap_s > 0
                 counts["offers.received"] += len(exchange.reply.offers)
                 counts["offers.handed_over"] += len(exchange.request.hand_overs)
+                if len(farm_gateway_ids[exchange.farm_id]) > 1:
+                    counts["offers.handed_over_with_sibling"] += len(exchange.request.hand_overs)
                 counts["offers.released"] += len(exchange.request.releases)
                 counts.update(f"decisions.{decision.reason.name.lower()}" for decision in decisions)
     statuses = (getattr(exchange.reply, "status", None) for exchange in history.exchanges)

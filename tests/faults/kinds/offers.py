@@ -34,7 +34,7 @@ async def restart_offer_holders(fault: Fault) -> None:
 
 
 async def crash_offer_holder_with_sibling(fault: Fault) -> None:
-    """Its sensors check in at the sibling, some of them after a job. Such a farm has no offers."""
+    """Its sensors check in at the sibling, some of them after a job. Its offers bind the others."""
     async with fault.harness.fleet.context.gateways[
         f"gateway-0{fault.generator.choice('ab')}"
     ].keep_crashed():
