@@ -1,5 +1,6 @@
 """A running gateway starts, trains and stops the models of the cluster's catalog."""
 
+import asyncio
 import math
 import shutil
 import sys
@@ -10,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.deployment.gateway_checks import check_jobs
+from joulefed.gateway.hooks import GatewayHooks
 from joulefed.gateway.jobs import job_pool
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.store.privacy_ledger import load_ledger
@@ -152,6 +154,22 @@ async def test_hanging_model_without_overdue_slots_leaves_the_core_to_the_others
     for sensor_id in "ab":
         await upload_readings(farm, sensor_id, 1)
     assert await run_offload(farm, "c", 0) is JobState.SAVED
+
+
+async def test_measured_job_time_is_declared_after_the_round(farm, set_models):
+    class SlowHooks(GatewayHooks):
+        async def occupy_core(self, round_id, sensor_id):
+            await asyncio.sleep(0.1)
+
+    gateway = await farm.start_gateway(hooks=SlowHooks(), time_scale=20.0, job_cpu_s=0.5)
+    farm.coordinator.update_status(deadline_after_s=1e5)
+    set_models(HUMIDITY)
+    await wait_until_trainable(farm, 1)
+    assert await run_offload(farm, "a", 1) is JobState.SAVED
+    assert find_declaration(farm, 1).job_cpu_s == 0
+    farm.coordinator.update_status(phase=RoundPhase.PUBLISHED, next_round_after_s=1.0)
+    await wait_until(lambda: find_declaration(farm, 1).job_cpu_s)
+    assert gateway._service.rounds.core.job_times_s[1] == find_declaration(farm, 1).job_cpu_s > 1.5
 
 
 async def test_model_whose_jobs_fail_is_suspended_and_tried_again(farm, set_models):

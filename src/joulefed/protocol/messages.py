@@ -521,6 +521,7 @@ class CatalogEntry(msgspec.Struct, frozen=True, kw_only=True):
 class Catalog(Message, frozen=True):
     revision: int  # 0 while model 0 has always been the only one. It never falls, not even in a restore.
     models: tuple[CatalogEntry, ...]
+    restored_round_id: int = 0  # Of the last restore. Later versions and promotion numbers are not below it.
 
 
 class StepRequest(Row, frozen=True):

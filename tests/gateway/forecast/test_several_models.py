@@ -3,6 +3,7 @@
 import json
 import queue
 import re
+import shutil
 import time
 from contextlib import asynccontextmanager, contextmanager
 
@@ -15,6 +16,7 @@ from paho.mqtt import publish
 from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
 
+from joulefed.coordinator.log.restoration import MIN_SKIPPED_COUNT, advance_number
 from joulefed.deployment.ports import reserve_ports
 from joulefed.gateway.config import ForecastMqttSettings
 from joulefed.gateway.forecast import forecaster, publisher, recorder
@@ -29,7 +31,7 @@ from joulefed.gateway.store.risk_history import FILE_NAME, RiskHistory, RiskRow
 from joulefed.learning.series import Readings
 from joulefed.protocol.messages import Message
 from tests.gateway.store.test_bit_flips import flip_bit
-from tests.support.added_models import create_entry
+from tests.support.added_models import MODULE_NAME, create_entry
 from tests.support.browser import check_page_fits_phone
 from tests.support.gateway_farm import create_readings
 from tests.support.mqtt import HOST, Broker
@@ -96,7 +98,7 @@ async def test_json_and_page_show_each_serving_model_and_no_candidate(gateway):
     assert (default["model_name"], default["model_version"]) == ("default", 500)
     assert (frost["label_kind"], frost["trained_version"], frost["plots"][0]["risk"]) == ("frost", 256, 0.25)
     assert re.findall("<h2>(.*)</h2>", page) == ["default", "frost"]
-    assert "min_version=500&amp;min_version.frost=1000000256" in page
+    assert "min_version=500&amp;min_version.frost=1000256" in page
     assert [item["model_version"] for item in withheld["models"]] == [500, None]
 
 
@@ -127,6 +129,41 @@ async def test_number_rises_across_a_promotion_a_demotion_and_an_offline_restart
     farm.coordinator.set_outage()
     await wait_for_models(gateway, 2)
     assert (await get_forecast(gateway)).number == numbers[-1]
+
+
+async def test_previous_model_is_shown_until_its_successor_has_been(farm, gateway, set_models):
+    async def get_forecast(gateway):
+        return (await FarmForecaster(gateway._config, gateway).compute_forecasts())[0]
+
+    before = await get_forecast(gateway)
+    successor = create_entry(3, "later", trainer="later:HumidityTrainer", promotion_number=2)
+    set_models(successor, default_promotion=None)
+    await wait_until(lambda: gateway.models.errors)
+    held = await get_forecast(gateway)
+    assert (held.model_name, held.number, held.plots[0].risk) == ("default", 500, before.plots[0].risk)
+    assert "later has no forecast, because the gateway cannot run" in render_forecast_page("farm", [held])
+
+    directory = gateway._config.get_trainer_directory()
+    shutil.copy(directory / f"{MODULE_NAME}.py", directory / "later.py")
+    await wait_for_models(gateway, 3)
+    assert (await get_forecast(gateway)).model_name == "later"
+    await farm.stop_device()
+    (directory / "later.py").unlink()
+    assert (await get_forecast(await farm.start_gateway())).number is None
+
+
+def test_number_rises_across_a_restore_that_undoes_promotions():
+    restored_id = advance_number(MIN_SKIPPED_COUNT, elapsed_s=3600)
+    restored = {"promotion_number": restored_id, "restored_round_id": restored_id}
+    forecasts = [
+        Forecast(0, 900, [], promotion_number=40),
+        Forecast(0, 900, [], **restored),
+        Forecast(0, restored_id + 70, [], **restored),
+        Forecast(0, restored_id, [], promotion_number=restored_id + 1, restored_round_id=restored_id),
+    ]
+    numbers = [forecast.number for forecast in forecasts]
+    assert numbers == sorted(set(numbers))
+    assert numbers[2] == restored_id + 70
 
 
 async def test_hanging_or_missing_trainer_holds_up_no_other_forecast(farm, gateway, set_models, monkeypatch):

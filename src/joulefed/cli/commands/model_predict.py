@@ -4,7 +4,6 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
-from msgspec.structs import asdict
 
 from joulefed.cli.model_options import NameOption
 from joulefed.cli.model_source import load_model_source
@@ -47,9 +46,8 @@ def run_command(
     )
     print_notes(predictor.notes)
     if as_json:
-        # They describe a gateway's serving model, which this need not be.
-        omitted_names = ("label_kind", "promotion_number", "is_probability")
-        fields = {key: value for key, value in asdict(forecast).items() if key not in omitted_names}
+        fields = forecast.describe_fields()
+        del fields["label_kind"], fields["is_probability"], fields["successor_error"]  # Of a serving model.
         print_json(
             {**fields, "model_name": name, "unenrolled_sensors": predictor.unenrolled_ids, "score": score}
         )

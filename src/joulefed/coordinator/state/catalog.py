@@ -38,7 +38,7 @@ def build_catalog(control: Control, farm_id: str) -> Catalog:
         )
         for model in control.active_models.values()
     )
-    return Catalog(control.catalog_revision, tuple(entries))
+    return Catalog(control.catalog_revision, tuple(entries), control.restored_round_id)
 
 
 def list_gateway_models(control: Control, gateway: GatewayEntry) -> tuple[GatewayModel, ...]:

@@ -4,6 +4,7 @@ Results derive from the farm's labels. New ones leave only after the coordinator
 again, because the key may have been replaced meanwhile.
 """
 
+import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -15,6 +16,9 @@ from joulefed.protocol.messages import ModelDeclaration, Scores
 from joulefed.protocol.models import Comparison, ModelFault
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.protocol.training import Validation
+
+JOB_TIME_STEP = 1.25
+MIN_JOB_TIME_S = 0.25  # The planner gains nothing from shorter ones, and they vary most.
 
 logger = structlog.get_logger()
 
@@ -35,6 +39,7 @@ class DeclaredModel:
         self.is_key_new: Callable[[], bool] = lambda: False
         self.label_key: LabelKey | None = None
         self.fault: ModelFault | None = None
+        self.job_cpu_s = 0.0  # 0 stands for that of the gateway's profile.
         self.results = Results()
         self.sendable_results = Results()
         self._request_declaration = request_declaration
@@ -51,12 +56,19 @@ class DeclaredModel:
     def build_declaration(self) -> ModelDeclaration:
         _, validation, comparison = self.sendable_results
         return ModelDeclaration(
-            self.model_id, self.label_policy, self.fault, validation=validation, comparison=comparison
+            self.model_id, self.label_policy, self.fault, self.job_cpu_s, validation, comparison
         )
 
     def set_fault(self, fault: ModelFault | None) -> None:
         if fault is not self.fault:
             self.fault = fault
+            self._request_declaration()
+
+    def set_job_time(self, measured_s: float) -> None:
+        """Declare it in coarse steps: that needs few declarations, and hides what the readings add to it."""
+        measured_s = max(measured_s, MIN_JOB_TIME_S)
+        if not self.job_cpu_s / JOB_TIME_STEP < measured_s < self.job_cpu_s * JOB_TIME_STEP:
+            self.job_cpu_s = JOB_TIME_STEP ** round(math.log(measured_s, JOB_TIME_STEP))
             self._request_declaration()
 
     def set_obstacle(self, obstacle: LabelPolicy | None) -> None:

@@ -13,6 +13,7 @@ from joulefed.gateway.forecast.served_model import ServedModel
 from joulefed.gateway.jobs.model_runner import ModelRunner
 from joulefed.gateway.jobs.screening import read_newest_rows
 from joulefed.gateway.store.placements import find_current_placement
+from joulefed.gateway.store.shown_models import ShownModels
 from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
 from joulefed.learning.series import Readings
 from joulefed.protocol.messages import CatalogEntry
@@ -72,6 +73,7 @@ class ModelForecaster:
             clock_offset_s=wall_clock.get_offset(),
             version_error=fitted.version_error if fitted else self.served_model.error,
             is_selected=runner.versions.selection.served_version is not None,
+            is_probability=tuple(runner.trainer.observation_range) == (0, 1),
         )
 
     def _read_newest_readings(self) -> dict[str, Readings]:
@@ -92,6 +94,7 @@ class FarmForecaster:
         self._config = config
         self._gateway = gateway
         self._forecasters: dict[int, ModelForecaster] = {}  # By model id.
+        self._shown = ShownModels(config.data_directory)
         self._tasks = BackgroundTasks()
 
     async def compute_forecasts(self, min_numbers: Mapping[str, int] | None = None) -> list[Forecast]:
@@ -110,7 +113,7 @@ class FarmForecaster:
                 ]
 
     def list_ready_models(self) -> list[tuple[str, int | None]]:
-        """Return the name and the promotion number of each serving model that has a version."""
+        """Return the name and the promotion number of each model that may be shown and has a version."""
         return [
             (entry.name, entry.promotion_number)
             for entry, forecaster in self._list_forecasters()
@@ -138,7 +141,10 @@ class FarmForecaster:
                 task.cancel()
 
     def _list_forecasters(self) -> list[tuple[CatalogEntry, ModelForecaster | None]]:
-        """A demoted model keeps its forecaster, so that no two of them write its files."""
+        """Return the serving models, and the predecessors that may still be shown.
+
+        A demoted model keeps its forecaster, so that no two of them write its files.
+        """
         models = self._gateway.models
         self._forecasters = {
             model_id: forecaster
@@ -146,6 +152,8 @@ class FarmForecaster:
             if forecaster.runner is models.find_runner(model_id)
         }
         entries = models.catalog.list_serving_entries()
+        predecessors = [self._shown.find_predecessor(models.catalog.catalog, entry) for entry in entries]
+        entries += filter(None, predecessors)
         for entry in entries:
             runner = models.find_runner(entry.model_id)
             if runner and runner.config.name == entry.name and entry.model_id not in self._forecasters:
@@ -153,34 +161,50 @@ class FarmForecaster:
         return [(entry, self._forecasters.get(entry.model_id)) for entry in entries]
 
     async def _compute_serving_forecasts(self) -> list[Forecast]:
+        models = self._gateway.models.catalog
+        catalog = models.catalog
+        serving_entries = models.list_serving_entries()
         forecasters = self._list_forecasters()
         tasks = {item: self._tasks.start_task(item.compute_forecast()) for _, item in forecasters if item}
         if tasks:  # A computation that is too slow goes on, for later requests.
             await asyncio.wait(tasks.values(), return_when=asyncio.FIRST_COMPLETED)
             await asyncio.wait(tasks.values(), timeout=SLOW_MODEL_TIMEOUT_S)
+        by_name = {
+            entry.name: replace(
+                self._choose_result(forecaster, tasks[forecaster])
+                if forecaster
+                else self._explain_absence(entry),
+                model_name=entry.name,
+                label_kind=entry.label_kind,
+                promotion_number=entry.promotion_number or 0,
+                restored_round_id=catalog.restored_round_id,
+            )
+            for entry, forecaster in forecasters
+        }
+        for entry in serving_entries:
+            if models.catalog is catalog and by_name[entry.name].model_version is not None:
+                await self._shown.record_model(entry)
         forecasts = []
-        if all(entry.label_kind != DEFAULT_LABEL_KIND for entry, _ in forecasters):
+        if all(entry.label_kind != DEFAULT_LABEL_KIND for entry in serving_entries):
             forecasts.append(
                 replace(self._build_empty_forecast("no model serves it"), model_name=None, plots=[])
             )
-        for entry, forecaster in forecasters:
-            if forecaster is None:
-                error = self._gateway.models.errors.get(entry.name)
-                cause = f"the gateway cannot run the model: {error}" if error else "the model is starting"
-                forecast = self._build_empty_forecast(cause)
-            else:
-                forecast = self._choose_result(forecaster, tasks[forecaster])
-                is_probability = tuple(forecaster.runner.trainer.observation_range) == (0, 1)
-                forecast = replace(forecast, is_probability=is_probability)
-            forecasts.append(
-                replace(
-                    forecast,
-                    model_name=entry.name,
-                    label_kind=entry.label_kind,
-                    promotion_number=entry.promotion_number or 0,
-                )
-            )
+        for entry in serving_entries:
+            forecast = by_name[entry.name]
+            # Looked up again, since a concurrent request may have shown the successor.
+            predecessor = self._shown.find_predecessor(catalog, entry)
+            earlier = by_name.get(predecessor.name) if predecessor else None
+            if earlier and earlier.model_version is not None:
+                cause = forecast.version_error or "the gateway has not fetched it yet"
+                forecast = replace(earlier, successor_error=f"{entry.name} has no forecast, because {cause}")
+            forecasts.append(forecast)
         return forecasts
+
+    def _explain_absence(self, entry: CatalogEntry) -> Forecast:
+        error = self._gateway.models.errors.get(entry.name)
+        return self._build_empty_forecast(
+            f"the gateway cannot run the model: {error}" if error else "the model is starting"
+        )
 
     def _choose_result(self, forecaster: ModelForecaster, task: asyncio.Task[Forecast]) -> Forecast:
         if task.done() and not task.exception():

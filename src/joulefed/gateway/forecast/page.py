@@ -147,7 +147,7 @@ def _list_definitions(forecasts: Sequence[Forecast], has_names: bool, has_trends
         if forecast.model_version:
             name = f" {forecast.model_name}," if has_names else ""
             text = "The version rises each time that the farms have trained the model together. "
-            if forecast.promotion_number:
+            if forecast.number != forecast.model_version:
                 text += f"The forecast number, {forecast.number}, also rises when another model takes over. "
             text += escape(forecast.describe_held_version(), quote=False)
             definitions[f"Model{name} version {forecast.model_version}"] = text
@@ -160,6 +160,9 @@ def _render_table(forecast: Forecast, has_heading: bool, trends: Trends) -> str:
         is_kind_shown = forecast.label_kind not in (DEFAULT_LABEL_KIND, forecast.model_name)
         heading = f"{forecast.label_kind} ({forecast.model_name})" if is_kind_shown else forecast.model_name
         parts.append(f"<h2>{escape(heading)}</h2>")
+    if forecast.successor_error:
+        text = escape(forecast.successor_error, quote=False)
+        parts.append(f'<p class="stale">This is the previous model: {text}.</p>')
     if not forecast.model_version:
         cause = "No round has trained the model yet."
         if forecast.model_version is None:

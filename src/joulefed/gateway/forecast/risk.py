@@ -26,12 +26,9 @@ from joulefed.protocol.models import DEFAULT_LABEL_KIND, DEFAULT_MODEL_NAME
 from joulefed.protocol.ordering import compute_natural_key
 
 STALE_AGE_S = 3 * 3600
-VERSIONS_PER_PROMOTION = 10**9
-
-
-def compute_forecast_number(promotion_number: int, version: int | None) -> int | None:
-    """Return a number that rises with each version of a forecast, also when another model takes over."""
-    return None if version is None else promotion_number * VERSIONS_PER_PROMOTION + version
+# As many rounds take 28 years. A restore skips as many versions for each second of the cluster's age, so it
+# overtakes all promotions that its backup lacks.
+VERSIONS_PER_PROMOTION = 10**6
 
 
 class SensorFault(msgspec.Struct, frozen=True):
@@ -74,12 +71,27 @@ class Forecast(msgspec.Struct, frozen=True):
     is_selected: bool = False  # Whether the cluster has validated or pinned the version.
     model_name: str | None = DEFAULT_MODEL_NAME  # None if no model serves `label_kind`.
     label_kind: str = DEFAULT_LABEL_KIND
-    promotion_number: int = 0
     is_probability: bool = True  # Whether the model's observations range from 0 to 1.
+    promotion_number: int = 0
+    restored_round_id: int = 0  # That of the catalog.
+    successor_error: str | None = None  # Why the model that the cluster has promoted is not used yet.
 
     @property
     def number(self) -> int | None:
-        return compute_forecast_number(self.promotion_number, self.model_version)
+        return self.compute_number(self.model_version)
+
+    def compute_number(self, version: int | None) -> int | None:
+        """Return the forecast number of `version`, which also rises when another model takes over."""
+        if version is None:
+            return None
+        promotion_count = max(self.promotion_number - self.restored_round_id, 0)
+        return max(version, self.restored_round_id) + VERSIONS_PER_PROMOTION * promotion_count
+
+    def describe_fields(self) -> dict[str, object]:
+        """Return the keys of a JSON object."""
+        fields = msgspec.structs.asdict(self)
+        del fields["promotion_number"], fields["restored_round_id"]
+        return fields
 
     def describe_held_version(self) -> str:
         """Return a sentence if the forecast avoids the newest version, or else an empty string."""

@@ -13,7 +13,7 @@ from joulefed.gateway.forecast.forecaster import FarmForecaster
 from joulefed.gateway.forecast.page import CONTENT_SECURITY_POLICY, render_forecast_page
 from joulefed.gateway.forecast.publisher import ForecastPublisher
 from joulefed.gateway.forecast.recorder import TREND_S, ForecastRecorder
-from joulefed.gateway.forecast.risk import Forecast, compute_forecast_number
+from joulefed.gateway.forecast.risk import Forecast
 from joulefed.gateway.http_site import serve_routes
 from joulefed.gateway.store.database import StorageError
 from joulefed.protocol.models import DEFAULT_LABEL_KIND
@@ -103,10 +103,10 @@ def _describe_forecasts(forecasts: Sequence[Forecast]) -> dict[str, object]:
     Clients rely on `model_version` never falling, so it is the forecast number.
     """
     models = [
-        msgspec.structs.asdict(forecast)
+        forecast.describe_fields()
         | {
             "model_version": forecast.number,
-            "newest_version": compute_forecast_number(forecast.promotion_number, forecast.newest_version),
+            "newest_version": forecast.compute_number(forecast.newest_version),
             "trained_version": forecast.model_version,
         }
         for forecast in forecasts

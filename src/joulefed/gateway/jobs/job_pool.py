@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import deque
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -30,6 +31,7 @@ MAX_DETAIL_LENGTH = 100
 # A job is overdue after this multiple of `job_cpu_s`, or of the last successful job's duration if longer.
 OVERDUE_FACTOR = 1.5
 MIN_OVERDUE_S = 1.0  # Real seconds.
+JOB_TIME_SAMPLE_COUNT = 15
 MIN_REPORTED_FAILURE_COUNT = 3  # Consecutive jobs that failed in the trainer.
 
 logger = structlog.get_logger()
@@ -63,6 +65,8 @@ class JobPool:
     _failure_count: int = 0  # Of the trainer, since its last successful job.
     last_error: str = ""
     success_count: int = 0
+    # How long each of the last successful jobs held its core.
+    job_times_s: deque[float] = field(default_factory=lambda: deque(maxlen=JOB_TIME_SAMPLE_COUNT))
     _overdue_slots: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_OVERDUE_JOB_COUNT)
     )
@@ -136,10 +140,13 @@ class JobPool:
         with ExitStack() as core:
             await self.cores.acquire()
             core.callback(self.cores.release)
+            start_s = self.clock.get_time()
             result, _ = await asyncio.gather(
                 self._run_training(job, model_slice, context, core, is_core_free),
                 self.hooks.occupy_core(round_id, job.sensor_id),
             )
+        if not isinstance(result, JobStatus):
+            self.job_times_s.append(self.clock.get_time() - start_s)
         return result
 
     async def _run_training(

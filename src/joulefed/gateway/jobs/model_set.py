@@ -6,6 +6,8 @@ gets no jobs here, and tries the model again later.
 
 import asyncio
 import math
+import random
+import statistics
 from contextlib import suppress
 from dataclasses import replace
 
@@ -18,6 +20,7 @@ from joulefed.gateway.connection_faults import ConnectionFault, FaultCause
 from joulefed.gateway.jobs.comparison import Comparer
 from joulefed.gateway.jobs.model_runner import ModelRunner, SharedServices
 from joulefed.gateway.jobs.model_trainers import FAULT_FIXES, ModelFaultError, open_trainer
+from joulefed.gateway.jobs.validation import DELAY_FRACTIONS
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.store.model_catalog import ModelCatalog
@@ -134,6 +137,7 @@ class ModelSet:
                     delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
         finally:
             self.errors.pop(name, None)
+            self._services.rounds.core.job_times_s.pop(config.model_id, None)
             self._services.declarer.remove_model(declared)
 
     async def _run_until_fault(self, view: ModelView, declared: DeclaredModel) -> None:
@@ -148,6 +152,7 @@ class ModelSet:
                     self._follow_farm(runner),
                     runner.run(),
                     self._suspend_failing_jobs(runner),
+                    self._declare_job_times(runner),
                     self._compare_model(runner),
                 )
             finally:
@@ -190,6 +195,19 @@ class ModelSet:
             runner.jobs.clear_failures()
             self._clear_error(runner)
             round_count = min(2 * round_count, MAX_SUSPENDED_ROUND_COUNT)
+
+    async def _declare_job_times(self, runner: ModelRunner) -> None:
+        """Declare the median after each round, when the coordinator is idle."""
+        rounds = self._services.rounds
+        success_count = 0
+        while True:
+            while runner.jobs.success_count == success_count or not rounds.status.phase.has_ended:
+                await rounds.changes.wait_for_change(math.inf)
+            success_count = runner.jobs.success_count
+            await self._services.clock.sleep(random.uniform(*DELAY_FRACTIONS) * rounds.get_idle_time())
+            if runner.jobs.job_times_s:
+                runner.declared.set_job_time(statistics.median(runner.jobs.job_times_s))
+                rounds.core.job_times_s[runner.config.model_id] = runner.declared.job_cpu_s
 
     async def _compare_model(self, runner: ModelRunner) -> None:
         def find_serving_runner() -> ModelRunner | None:

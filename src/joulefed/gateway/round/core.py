@@ -111,6 +111,7 @@ class RoundCore:
         self.view = RoundView()
         self.profile = profile  # A lower capacity applies to the offers that are still held.
         self.overload_interval_s = 0.0  # The time per request while the gateway is overloaded, and else 0.
+        self.job_times_s: dict[int, float] = {}  # By added model: the declared CPU time of a job, if any.
         self._gateway_id = gateway_id
         self._timeout_s = timeout_s
         self._position = cohorts.compute_farm_position(farm_id)
@@ -327,7 +328,7 @@ class RoundCore:
         return min(MAX_FETCH_HOLD_S, max(self.view.next_round_at_s - now_s, 0.0) / 2)
 
     def _create_plan(self) -> _RoundPlan:
-        return _RoundPlan(JobQueues(self.profile), BatchSchedule(self.profile.job_cpu_s))
+        return _RoundPlan(JobQueues(self.profile, self.job_times_s), BatchSchedule(self.profile.job_cpu_s))
 
     def _schedule_first_report(self, now_s: float) -> None:
         status = self.view.status
@@ -426,7 +427,9 @@ class RoundCore:
         plan.unaffordable_count = 0 if is_affordable else plan.unaffordable_count + 1
         plan.needs_repair |= plan.unaffordable_count == MAX_UNAFFORDABLE_COUNT
         # A sibling's queues are unknown here. The coordinator's repair corrects for them.
-        queues = plan.queues if offer.gateway_id == self._gateway_id else JobQueues(self.profile)
+        queues = (
+            plan.queues if offer.gateway_id == self._gateway_id else JobQueues(self.profile, self.job_times_s)
+        )
         is_full = queues is plan.queues and (
             queues.offload_count >= self.profile.capacity
             or 0 < self.profile.max_readings_bytes < price.upload_bytes
@@ -442,8 +445,8 @@ class RoundCore:
             self._release_offer(report.sensor_id)
             return None
         if queues is plan.queues:
-            self._record_job(report.sensor_id, offer.mode, price.airtime_s, start_s)
-        start_s += queues.book_job(report.sensor_id, offer.mode, price.airtime_s, start_s)
+            self._record_job(report.sensor_id, offer.mode, price.airtime_s, start_s, offer.model_id)
+        start_s += queues.book_job(report.sensor_id, offer.mode, price.airtime_s, start_s, offer.model_id)
         limit_bytes = price.upload_bytes if report.missing_bytes else 0
         job = Decision(
             offer.mode, offer.reason, offer.gateway_id, price.cost_j, budget_j, start_s - now_s, limit_bytes
@@ -451,11 +454,13 @@ class RoundCore:
         self._record_hand_over(job, price.upload_bytes, report, now_s)
         return job
 
-    def _record_job(self, sensor_id: str, mode: Mode, airtime_s: float, start_s: float) -> None:
+    def _record_job(
+        self, sensor_id: str, mode: Mode, airtime_s: float, start_s: float, model_id: int
+    ) -> None:
         """Have a large batch wait for a job that is about to enter the queues."""
         if self._plan.batches.gap_s:
             train_s = self._relay.profiles[sensor_id].profile.train_s
-            finish_at_s = self._plan.queues.predict_finish(mode, airtime_s, train_s, start_s)
+            finish_at_s = self._plan.queues.predict_finish(mode, airtime_s, train_s, start_s, model_id)
             self._plan.batches.record_job(sensor_id, finish_at_s)
 
     def _record_hand_over(self, job: Decision, upload_bytes: int, report: CheckIn, now_s: float) -> None:
@@ -581,8 +586,9 @@ class RoundCore:
             reason = _WITHHOLDING_REASONS.get(verdict, DecisionReason.LOW_ENERGY)
             return Decision(Mode.SIT_OUT, reason, budget_j=budget_j)
         if not exchange.is_job_started and job.gateway_id == self._gateway_id:
-            self._record_job(poll.sensor_id, job.mode, airtime_s, now_s)
-            self._plan.queues.book_job(poll.sensor_id, job.mode, airtime_s, now_s)
+            model_id = terms.model_id if terms else DEFAULT_MODEL_ID
+            self._record_job(poll.sensor_id, job.mode, airtime_s, now_s, model_id)
+            self._plan.queues.book_job(poll.sensor_id, job.mode, airtime_s, now_s, model_id)
         exchange.is_job_started = True
         self._delivered_round_ids[poll.sensor_id] = self.view.status.round_id
         self._relay.keep_exchange(exchange)

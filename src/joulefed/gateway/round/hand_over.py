@@ -11,7 +11,7 @@ That first test, `judge_delivery`, also applies to the job of a decision, and to
 import math
 from bisect import bisect_right
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from enum import Enum, auto
 from typing import NamedTuple
 
@@ -88,41 +88,46 @@ def judge_delivery(
 class JobQueues:
     """When the gateway's channel and cores will be free of the jobs that it has handed over in one round."""
 
-    def __init__(self, profile: GatewayProfile) -> None:
+    def __init__(self, profile: GatewayProfile, job_times_s: Mapping[int, float]) -> None:
+        """`job_times_s` has the declared CPU time of some added models' jobs, by model id."""
         self.success_rate = 1.0
         self.offload_count = 0
         self._job_cpu_s = profile.job_cpu_s
+        self._job_times_s = job_times_s
         self._channel_free_s = -math.inf
         self._cores_free_s = deque([-math.inf] * profile.core_count)  # The next in rotation first.
-        self._uploading_ids: set[str] = set()
+        self._uploading_times_s: dict[str, float] = {}  # By sensor id: the CPU time of its job.
 
     def get_backlog(self, now_s: float) -> float:
         return max(self._channel_free_s - now_s, 0.0)
 
-    def predict_finish(self, mode: Mode, airtime_s: float, train_s: float, now_s: float) -> float:
+    def predict_finish(
+        self, mode: Mode, airtime_s: float, train_s: float, now_s: float, model_id: int
+    ) -> float:
         backlog_s = self.get_backlog(now_s)
         sent_s = now_s + backlog_s + airtime_s
         if mode is Mode.LOCAL:
             return max(now_s + min(backlog_s, MAX_DOWNLOAD_WAIT_S) + airtime_s + train_s, sent_s)
-        return max(sent_s, self._cores_free_s[0]) + self._job_cpu_s
+        return max(sent_s, self._cores_free_s[0]) + self._job_times_s.get(model_id, self._job_cpu_s)
 
-    def book_job(self, sensor_id: str, mode: Mode, airtime_s: float, now_s: float) -> float:
+    def book_job(self, sensor_id: str, mode: Mode, airtime_s: float, now_s: float, model_id: int) -> float:
         """Add a job to the queues, and return how long its sensor should sleep first."""
         backlog_s = self.get_backlog(now_s)
         self._channel_free_s = now_s + backlog_s + airtime_s
         if mode is Mode.LOCAL:
             return 0.0
         begin_s = max(self._channel_free_s, self._cores_free_s.popleft())
-        self._cores_free_s.append(begin_s + self.success_rate * self._job_cpu_s)
-        self._uploading_ids.add(sensor_id)
+        job_cpu_s = self._job_times_s.get(model_id, self._job_cpu_s)
+        self._cores_free_s.append(begin_s + self.success_rate * job_cpu_s)
+        self._uploading_times_s[sensor_id] = job_cpu_s
         self.offload_count += 1
         return max((1 - REQUEST_LEAD_FRACTION) * backlog_s - REQUEST_LEAD_S, 0.0)
 
     def record_upload(self, sensor_id: str, is_complete: bool) -> None:
         """Replace the expected CPU time of a booked offload with its real one."""
-        if sensor_id in self._uploading_ids:
-            self._uploading_ids.remove(sensor_id)
-            shift_s = (is_complete - self.success_rate) * self._job_cpu_s / len(self._cores_free_s)
+        if sensor_id in self._uploading_times_s:
+            job_cpu_s = self._uploading_times_s.pop(sensor_id)
+            shift_s = (is_complete - self.success_rate) * job_cpu_s / len(self._cores_free_s)
             self._cores_free_s = deque([free_s + shift_s for free_s in self._cores_free_s])
 
 
@@ -145,7 +150,7 @@ class TimedTerms(NamedTuple):
             )
             if price.airtime_s * offer.priority_scale * weight > terms.max_airtime_s:
                 return False
-        finish_s = queues.predict_finish(offer.mode, price.airtime_s, train_s, now_s)
+        finish_s = queues.predict_finish(offer.mode, price.airtime_s, train_s, now_s, offer.model_id)
         return finish_s <= self.origin_s + terms.finish_after_s
 
     def choose_first_poll_time(self, offload_airtime_s: float, train_s: float, now_s: float) -> float:
