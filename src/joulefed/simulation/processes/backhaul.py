@@ -1,8 +1,20 @@
 """The scenario's backhaul, between a real gateway and its real client."""
 
+import asyncio
+
 from joulefed.gateway.hooks import Backhaul
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.messages import Accepted, Batch, Declare, Refused, Reply, Request, WatchRound
+from joulefed.protocol.messages import (
+    Accepted,
+    Batch,
+    CheckIns,
+    Decisions,
+    Declare,
+    Refused,
+    Reply,
+    Request,
+    WatchRound,
+)
 from joulefed.simulation.processes.reports import Reporter, Stage
 from joulefed.simulation.processes.scenario_clock import ScenarioClock
 from joulefed.simulation.world.model import World
@@ -28,6 +40,9 @@ class SimulatedBackhaul:
         self._latency_s = world.gateways.backhaul_rtt_s.item(gateway) / 2
         self._free_at_s = {"up": 0.0, "down": 0.0}
         self._capacity_bound = 0
+        self.job_model_ids: dict[str, int] = {}  # By sensor id: that of its newest job or offer.
+        self.has_declared_models = asyncio.Event()  # Every added model that its farm trains.
+        self._added_model_count = (world.model_bits.item(gateway) >> 1).bit_count()
 
     async def send_request(self, request: Request) -> Reply:
         is_pushed = isinstance(request, WatchRound) and request.is_subscription
@@ -60,9 +75,22 @@ class SimulatedBackhaul:
     def _record_reply(self, request: Request, reply: Reply, sent_s: float) -> None:
         report = self._reporter.report
         match request, reply:
-            case Declare(profile=profile), _:
+            case Declare(profile=profile, models=models), _:
                 self._record_capacity(profile.capacity)
-            case Batch(round_id=round_id, members=members), Accepted():
+                if (
+                    sum(bool(model.label_policy or model.fault) for model in models)
+                    >= self._added_model_count
+                ):
+                    self.has_declared_models.set()
+            case CheckIns(hand_overs=hand_overs), Decisions(offers=offers, job_terms=jobs, status=status):
+                self.job_model_ids |= {item.sensor_id: item.model_id for item in (*offers, *jobs)}
+                started = [(item.round_id, item.sensor_id, item.model_id) for item in hand_overs]
+                started += [(status.round_id, item.sensor_id, item.model_id) for item in jobs]
+                report.job_models += [item for item in started if item[2]]
+            case Batch(round_id=round_id, members=members, model_id=model_id), Accepted():
+                report.job_models += [
+                    (round_id, member.sensor_id, model_id) for member in members if model_id
+                ]
                 report.saved_updates += [(round_id, member.sensor_id) for member in members]
                 report.processing_delays_s.append((Stage.COMMIT, self._clock.get_time() - sent_s))
             case Batch(round_id=round_id), Refused(refusals):

@@ -9,7 +9,9 @@ from dataclasses import dataclass, field
 import numpy as np
 from msgspec.structs import asdict
 
+from joulefed.protocol.models import DEFAULT_MODEL_ID
 from joulefed.protocol.operator import RoundSummary
+from joulefed.protocol.outcomes import RoundPhase
 from joulefed.simulation.processes.reports import JobRecord, Report, Stage, Usage
 from joulefed.simulation.processes.scenario_clock import ScenarioClock
 from joulefed.simulation.reporting.measures import (
@@ -31,6 +33,7 @@ UNSETTLED_ROUND_COUNT = 8
 class _RoundReports:
     jobs: dict[str, JobRecord] = field(default_factory=dict)
     saved_sensor_ids: set[str] = field(default_factory=set)
+    model_ids: dict[str, int] = field(default_factory=dict)  # By sensor id, except for model 0.
     usage: Usage = field(default_factory=Usage)
 
 
@@ -62,6 +65,8 @@ class Collector:
             self._energy_j[sensor] = energy_j
         for round_id, sensor_id in report.saved_updates:
             self._reports[round_id].saved_sensor_ids.add(sensor_id)
+        for round_id, sensor_id, model_id in report.job_models:
+            self._reports[round_id].model_ids[sensor_id] = model_id
         for gateway, version, unix_s in report.held_versions:
             for covered_version in range(self._newest_versions[gateway] + 1, version + 1):
                 self._held_unix_s[covered_version][gateway] = unix_s
@@ -104,21 +109,27 @@ class Collector:
                 f"round {summary.round_id}: saved: {len(reports.saved_sensor_ids)} updates were "
                 f"acknowledged, but update_count={summary.update_count}"
             )
-        publish_delay_s, round_delay_s, saved_outcome = summary.publish_delay_s, None, Outcome.ABANDONED
-        if publish_delay_s is not None:
+        outcomes = summary.get_outcomes()
+        is_published = {
+            key: item.phase is RoundPhase.PUBLISHED for key, item in outcomes.items() if item.phase
+        }
+        # The gateways report only when they hold model 0, whose fetch also brings the other models' steps.
+        round_delay_s = publish_delay_s = summary.publish_delay_s
+        if publish_delay_s is not None and is_published.get(DEFAULT_MODEL_ID):
             round_delay_s = self._compute_round_delay(summary, publish_delay_s)
-            saved_outcome = Outcome.APPLIED
         jobs = sorted(reports.jobs.values(), key=lambda job: job.started_s)
-        for job in jobs:
+        model_ids = [reports.model_ids.get(job.sensor_id, DEFAULT_MODEL_ID) for job in jobs]
+        for job, model_id in zip(jobs, model_ids, strict=True):
             if job.sensor_id in reports.saved_sensor_ids:
-                job.outcome = saved_outcome
+                job.outcome = Outcome.APPLIED if is_published[model_id] else Outcome.ABANDONED
         self._recorder.add_round(
             RoundResult(
                 round_index=len(self._recorder.rounds),
-                quorum=summary.quorum,
+                quorum=outcomes[DEFAULT_MODEL_ID].quorum,
                 publish_delay_s=publish_delay_s,
                 round_delay_s=round_delay_s,
-                committed_jobs=self._build_job_table(jobs),
+                committed_jobs=self._build_job_table(jobs) | {"model": np.array(model_ids, np.int64)},
+                model_outcomes=is_published,
                 cell_energy_j=self._energy_j[self._world.cell_sensors],
                 **asdict(reports.usage),
             )

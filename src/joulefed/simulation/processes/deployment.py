@@ -33,7 +33,9 @@ class FleetDeployment:
         self.world = world
         self.time_scale = time_scale
         self.dataset = build_dataset(world)
-        self._label_epsilon = choose_epsilon(load_trainer(world.scenario.model))
+        trainer = load_trainer(world.scenario.model)
+        self.observation_range = trainer.observation_range
+        self._label_epsilon = choose_epsilon(trainer)
         self._started_unix_s = time.time()
         self._fleet_key = secrets.token_bytes(32)
         self.gateway_configs = [

@@ -10,10 +10,11 @@ from msgspec.structs import replace
 
 from joulefed.client.gateway import GatewayClient
 from joulefed.gateway.daemon import Gateway
-from joulefed.gateway.hooks import Backhaul, GatewayHooks
+from joulefed.gateway.hooks import GatewayHooks
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.learning.labels import LabelKey
 from joulefed.planner.types import Indexes
+from joulefed.protocol.models import DEFAULT_LABEL_KIND
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.simulation.processes.backhaul import SimulatedBackhaul
 from joulefed.simulation.processes.deployment import FleetDeployment
@@ -40,21 +41,26 @@ class SimulatedGateway(GatewayHooks):
         with FarmStore(self._config.data_directory) as store:
             store.set_label_key(LabelKey(self._deployment.dataset.label_key))
             store.add_sensors(self._deployment.build_sensor_records(self._sensors, self._config.gateway_id))
+            for model in self._world.scenario.added_model:
+                store.add_label_kind(model.name, self._deployment.observation_range)
         self._store_observations(self._sensors, 0.0)
         async with GatewayClient(self._config, self._config.farm_id) as client:
-            backhaul = SimulatedBackhaul(client, self._world, self._gateway, self._clock, self._reporter)
-            await wait_for_first(self._follow_outages(backhaul), self._store_new_observations())
+            self._backhaul = SimulatedBackhaul(
+                client, self._world, self._gateway, self._clock, self._reporter
+            )
+            await wait_for_first(self._follow_outages(), self._store_new_observations())
 
     async def occupy_core(self, round_id: int, sensor_id: str) -> None:
-        await self._clock.sleep(self._config.job_cpu_s)
+        scale = self._world.job_cpu_scales.item(self._backhaul.job_model_ids.get(sensor_id, 0))
+        await self._clock.sleep(scale * self._config.job_cpu_s)
 
     def record_version(self, version: int) -> None:
         self._reporter.report.held_versions.append((self._gateway, version, time.time()))
         self._has_model.set()
 
-    async def _follow_outages(self, backhaul: Backhaul) -> None:
+    async def _follow_outages(self) -> None:
         while True:
-            daemon = Gateway(replace(self._config, capacity=self._get_capacity()), backhaul, self)
+            daemon = Gateway(replace(self._config, capacity=self._get_capacity()), self._backhaul, self)
             await wait_for_first(daemon.run(), self._follow_capacity(daemon), self._wait_for_power(False))
             await self._wait_for_power(True)
 
@@ -70,6 +76,7 @@ class SimulatedGateway(GatewayHooks):
         capacity = self._get_capacity()
         await daemon.is_declared.wait()
         await self._has_model.wait()  # As in virtual time, the first round finds version 0 at every gateway.
+        await self._backhaul.has_declared_models.wait()
         self._reporter.report.declared_gateway_count += 1
         for time_s in [*self._world.events.capacity_override.change_times_s, math.inf]:
             await self._clock.sleep_until(time_s)
@@ -88,8 +95,13 @@ class SimulatedGateway(GatewayHooks):
             await asyncio.to_thread(self._store_observations, sensors[arrival_s < now_s], now_s)
 
     def _store_observations(self, sensors: Indexes, time_s: float) -> None:
-        """Store the dataset's results. A plot without a new one gets a second result for its newest day."""
-        rows: list[tuple[str, int, float]] = []
+        """Store the dataset's results. A plot without a new one gets a second result for its newest day.
+
+        Each added model has its own kind of label, with the same results for the plots that have it.
+        """
+        added_models = self._world.scenario.added_model
+        kinds = [DEFAULT_LABEL_KIND, *(model.name for model in added_models)]
+        rows: dict[str, list[tuple[str, int, float]]] = {kind: [] for kind in kinds}
         for sensor in sensors.tolist():
             plot_id = self._world.sensors.ids[sensor]
             times_s, values = (
@@ -97,6 +109,9 @@ class SimulatedGateway(GatewayHooks):
             )
             times_s[-1] = max(times_s[-1], self._newest_times_s.get(plot_id, 0) + 1)
             self._newest_times_s[plot_id] = times_s[-1]
-            rows += zip(itertools.repeat(plot_id), times_s, values)
+            for model_id, kind in enumerate(kinds):
+                if not self._world.excluded_model_bits[sensor] >> model_id & 1:
+                    rows[kind] += zip(itertools.repeat(plot_id), times_s, values)
         with FarmStore(self._config.data_directory) as store:
-            store.add_observations(rows)
+            for kind, kind_rows in rows.items():
+                store.add_observations(kind_rows, kind=kind)

@@ -54,7 +54,7 @@ class DemoProgress:
         else:
             text = f"round {status.round_id + 1} opens in {status.next_round_after_s:.0f} s"
         completed = 0 if status.phase.has_ended else status.update_count
-        self._bar.reset(self._task, description=text, total=status.settings.quorum, completed=completed)
+        self._bar.reset(self._task, description=text, total=status.quorum or None, completed=completed)
 
     def print_round(self, summary: RoundSummary, loss: float) -> None:
         if summary.publish_delay_s is None:
@@ -66,3 +66,11 @@ class DemoProgress:
             f"{summary.assigned_count - summary.offload_count:,} local, {summary.offload_count:,} offloaded, "
             f"{max(summary.check_in_count - summary.assigned_count, 0):,} sat out"
         )
+        for model in summary.models:
+            if model.phase:
+                outcome = (
+                    f"abandoned ({model.abandon_reason})"
+                    if model.abandon_reason
+                    else f"version {model.version}"
+                )
+                self.print_line(f"  {model.name}: {outcome}; {model.update_count:,}/{model.quorum:,} updates")

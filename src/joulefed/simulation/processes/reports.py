@@ -62,6 +62,7 @@ class Report(msgspec.Struct, omit_defaults=True):
     usage: dict[int, Usage] = field(default_factory=lambda: defaultdict(Usage))  # By round id.
     cell_energy_j: dict[int, float] = {}  # What primary cells hold, by the sensor's index in the fleet.
     saved_updates: list[tuple[int, str]] = []  # (round_id, sensor_id)
+    job_models: list[tuple[int, str, int]] = []  # (round_id, sensor_id, model_id), except for model 0.
     held_versions: list[tuple[int, int, float]] = []  # (gateway, version, real Unix time)
     # (gateway, time, the highest capacity that the coordinator can hold from then on)
     capacities: list[tuple[int, float, int]] = []

@@ -4,7 +4,10 @@ import asyncio
 import time
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from joulefed.client.operator import OperatorClient
+from joulefed.deployment.new_model import build_new_model
 from joulefed.errors import UnavailableError
 from joulefed.isolation.loading import load_trainer
 from joulefed.protocol import endpoints
@@ -51,6 +54,10 @@ class RoundDriver:
         """Wait for the replicas and the devices, then schedule the first opening."""
         await self._client.wait_until_ready(START_TIMEOUT_S)
         initial_loss = await self._compute_loss(0)
+        for model in self._scenario.added_model:
+            specification = replace(model.specification, trainer=self._scenario.model.trainer)
+            request = build_new_model(model.name, specification, model.round_values, model.name, model.trial)
+            await self._client.add_model(request)
         self._fleet.send_command(Flush())
         gateway_count = len(self._deployment.gateway_configs)
         if not await _wait_until(

@@ -83,6 +83,13 @@ class AddedModel(Settings, frozen=True):
         return Trial(fraction=self.farm_fraction) if self.farm_fraction < 1 else None
 
     @property
+    def round_values(self) -> dict[str, float | None]:
+        """Its own round settings."""
+        return {
+            name: getattr(self, name) for name in ("quorum", "min_quorum", "priority", "training_period_s")
+        }
+
+    @property
     def specification(self) -> ModelSettings:
         block_size = ModelSettings().block_size
         return ModelSettings(parameter_count=self.parameter_count + -self.parameter_count % block_size)
@@ -279,11 +286,7 @@ class Scenario(Settings, frozen=True):
     def list_model_settings(self, policy: PolicyName | None = None) -> list[RoundSettings]:
         """Return the round settings of each model, by model id."""
         settings = self.build_round_settings(policy)
-        names = ("quorum", "min_quorum", "priority", "training_period_s")
-        added = (
-            msgspec.structs.replace(settings, **{name: getattr(model, name) for name in names})
-            for model in self.added_model
-        )
+        added = (msgspec.structs.replace(settings, **model.round_values) for model in self.added_model)
         return [settings, *added]
 
 
