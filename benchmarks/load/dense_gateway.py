@@ -30,6 +30,7 @@ from tests.support.sealing import create_parts, create_sealer
 
 STATISTICS_PATH = Path(__file__).with_name("update_statistics.npz")  # From `update_statistics.py`.
 MEMBER_COUNTS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32)  # A batch has the payload of the next lower count.
+NETWORK_TRAINER = "disease_network:NetworkTrainer"  # The built-in one takes no noise.
 VARIANT_COUNT = 3  # Payloads per member count, process and round.
 
 
@@ -37,6 +38,10 @@ VARIANT_COUNT = 3  # Payloads per member count, process and round.
 def _load_statistics() -> dict[str, np.ndarray]:
     with np.load(STATISTICS_PATH) as arrays:
         return dict(arrays)
+
+
+def draw_initial_weights(parameter_count: int, seed: int) -> np.ndarray:
+    return 0.05 * np.random.default_rng(seed).standard_normal(parameter_count, np.float32)
 
 
 def draw_network_update(random: np.random.Generator, layout: ModelLayout) -> np.ndarray:
@@ -85,8 +90,11 @@ class _PayloadPool:
         self._payloads: dict[tuple, _Payload] = {}
         self._round_index = -1
 
-    def prepare_payloads(self, round_index: int, status: RoundStatus, precision_bits: int) -> None:
+    def prepare_payloads(
+        self, round_index: int, status: RoundStatus, precision_bits: int, quorum: int
+    ) -> None:
         if round_index != self._round_index:
+            self._source.quorum = quorum
             self._round_index = round_index
             self._payloads.clear()
             for member_count in MEMBER_COUNTS:
@@ -105,20 +113,24 @@ class _PayloadPool:
         return self._payloads[key]
 
 
-_pools: dict[type[UpdateSource], _PayloadPool] = {}
+_pools: dict[tuple[type[UpdateSource], int], _PayloadPool] = {}  # With the model's id.
 
 
 class PooledUpdates(UpdateSource):
     payload_source_type: type[UpdateSource] = NetworkUpdates
 
-    def __init__(self, sensor_ids: Sequence[str], slices: np.ndarray, layout: ModelLayout, seed: int) -> None:
+    def __init__(
+        self, sensor_ids: Sequence[str], slices: np.ndarray, layout: ModelLayout, seed: int, model_id: int = 0
+    ) -> None:
         super().__init__(sensor_ids, slices[:1], layout, seed)
+        self._model_id = model_id
         self.slices = slices
         self.used_blocks = slices[0]
         self.sealing_s = 0.0  # Of the last batch.
-        if self.payload_source_type not in _pools:
-            _pools[self.payload_source_type] = _PayloadPool(self.payload_source_type, layout, seed)
-        self.pool = _pools[self.payload_source_type]
+        key = (self.payload_source_type, model_id)
+        if key not in _pools:
+            _pools[key] = _PayloadPool(self.payload_source_type, layout, seed + 2**32 * model_id)
+        self.pool = _pools[key]
 
     def create_update(self, blocks: np.ndarray) -> Update:
         raise TypeError("pooled payloads have no separate updates")
@@ -133,7 +145,13 @@ class PooledUpdates(UpdateSource):
         members = [
             Member(self._sensor_ids[sensor], weight) for sensor, weight in zip(sensors, weights, strict=True)
         ]
-        return replace(batch, round_id=status.round_id, base_version=status.version, members=members)
+        return replace(
+            batch,
+            round_id=status.round_id,
+            base_version=status.version,
+            members=members,
+            model_id=self._model_id,
+        )
 
 
 class PooledNormalUpdates(PooledUpdates):
@@ -156,19 +174,14 @@ class SharingGateway(StormGateway):
         await super().fetch_first_version()
 
     async def prepare_round(self) -> None:
-        NetworkUpdates.quorum = self.farm.scenario.build_round_settings().quorum
-        self.updates.pool.prepare_payloads(self._round_id, self.status, self.precision_bits)
+        quorum = self.farm.scenario.build_round_settings().quorum
+        self.updates.pool.prepare_payloads(self._round_id, self.status, self.precision_bits, quorum)
         await super().prepare_round()
 
     async def upload_batch(self, batch: Batch) -> bool:
-        await asyncio.sleep(self.updates.sealing_s)
+        if not batch.model_id:
+            await asyncio.sleep(self.updates.sealing_s)
         return await super().upload_batch(batch)
-
-    def hash_values(self, values: np.ndarray) -> bytes:
-        digests = get_shared_versions(self.layout).digests
-        if self.model.version_id not in digests:
-            digests[self.model.version_id] = super().hash_values(values)
-        return digests[self.model.version_id]
 
     def get_decoding_delay(self) -> float:
         return get_shared_versions(self.layout).decoding_s

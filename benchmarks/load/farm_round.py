@@ -133,7 +133,7 @@ class StormGateway(FarmGateway):
         status, blocks = self._core.view.status, self.updates.slices[sensor].tobytes()
         self._core.record_update(status.round_id, status.version, self.farm.sensor_ids[sensor], blocks)
 
-    def _get_idle_time(self) -> float:
+    def get_idle_time(self) -> float:
         return self._core.get_idle_time(time.monotonic())
 
     def _create_core(self) -> RoundCore:
@@ -228,7 +228,10 @@ class StormGateway(FarmGateway):
     def _get_fetch_time(self) -> float:
         if self._fetch is not None or self.model is None:
             return math.inf
-        return -math.inf if self.model.version < self.status.version else self._core.get_fetch_time()
+        return -math.inf if self._is_outdated() else self._core.get_fetch_time()
+
+    def _is_outdated(self) -> bool:
+        return self.model.version < self.status.version
 
     def _send_due_requests(self, now_s: float) -> None:
         core = self._core
@@ -237,7 +240,7 @@ class StormGateway(FarmGateway):
         if self._get_seal_time() <= now_s:
             self._seal_batches(now_s)
         if self._get_fetch_time() <= now_s:
-            hold_s = 0.0 if self.model.version < self.status.version else core.take_fetch_hold(now_s)
+            hold_s = 0.0 if self._is_outdated() else core.take_fetch_hold(now_s)
             self._fetch = self._start_request(self._fetch_next_version(hold_s))
         due_s = min(core.get_report_time(), self._get_fetch_time(), self._get_seal_time())
         if self._events:
@@ -258,8 +261,11 @@ class StormGateway(FarmGateway):
                 continue
             status = replace(self._core.view.status, round_id=round_id, version=version)
             sensors = [self.farm.sensor_indexes[sensor_id] for sensor_id in sensor_ids]
-            batch = self.updates.build_batch(status, sensors, self.precision_bits)
+            batch = self._build_batch(status, sensors)
             self._unanswered_batches[self._start_request(self._send_batch(batch, now_s))] = (batch, now_s)
+
+    def _build_batch(self, status: RoundStatus, sensors: list[int]) -> Batch:
+        return self.updates.build_batch(status, sensors, self.precision_bits)
 
     def _handle_timer(self) -> None:
         self._record.lag_s = max(self._record.lag_s, time.monotonic() - self._timer_at_s)
@@ -281,12 +287,15 @@ class StormGateway(FarmGateway):
             self._failure.set_exception(task.exception())
 
     async def _fetch_next_version(self, hold_s: float) -> None:
-        previous_version = self.model.version
+        previous_versions = self._list_versions()
         await self.fetch_version(hold_s)
-        if self.model.version > previous_version:
+        if self._list_versions() != previous_versions:
             self._record.version_fetched_at_s = time.monotonic() + self.get_decoding_delay()
         self._fetch = None
         self._send_due_requests(self._handle_due_events())
+
+    def _list_versions(self) -> list[int]:
+        return [held.version for _, held in self.list_held_models().values()]
 
     def get_decoding_delay(self) -> float:
         """Return the CPU time that the last fetch would have cost a gateway, but did not cost this one."""

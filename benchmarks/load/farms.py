@@ -3,7 +3,7 @@
 import math
 import time
 from collections.abc import Iterable
-from functools import lru_cache
+from functools import cache, lru_cache
 from pathlib import Path
 
 import msgspec
@@ -41,7 +41,11 @@ def scale_reference_fleet(
             quorum=scale_count(scenario.round.quorum),
             min_quorum=scale_count(scenario.round.min_quorum),
         )
-        return replace(scenario, fleet=fleet, round=table)
+        added_models = tuple(
+            replace(model, quorum=scale_count(model.quorum), min_quorum=scale_count(model.min_quorum))
+            for model in scenario.added_model
+        )
+        return replace(scenario, fleet=fleet, round=table, added_model=added_models)
 
 
 def is_dense(scenario: Scenario) -> bool:
@@ -86,7 +90,7 @@ class GeneratedFarm:
         self.profiles = msgspec.convert(profile_rows, list[SensorProfile], strict=False)
         self.random = np.random.default_rng([scenario.seed, index])
         if is_dense(scenario):
-            blocks = _list_all_blocks(scenario.slice_block_count)
+            blocks = list_all_blocks(scenario.slice_block_count)
             self.slices = np.broadcast_to(blocks, (len(rows), len(blocks)))
         else:
             self.slices = world.draw_blocks(rows)
@@ -94,6 +98,7 @@ class GeneratedFarm:
         self.origin_s = 0.0  # The time, on the clock of the jobs, of the scenario's time 0.
         self.goodput_bps = sensors.goodput_bps[rows]  # (sensor_count, slot_count), before events.
         self.wakes: list[tuple[float, int]] = []  # (time since the opening, sensor), in order.
+        self.job_model_ids: dict[int, int] = {}  # By sensor, if the scenario has added models.
         self._rows = rows
         self._energy_j = sensors.initial_charge[rows] * sensors.storage_j[rows]
         self._last_job_round_ids = [0] * len(rows)
@@ -131,6 +136,7 @@ class GeneratedFarm:
         opening_s = self.round_index * self.world.period_s
         observation_tags = self.world.count_observations(self._rows, opening_s).tolist()
         goodputs_bps = self.goodput_bps.tolist()
+        excluded_bits = self.world.excluded_model_bits[self._rows].tolist()
         return [
             CheckIn(
                 self.sensor_ids[sensor],
@@ -141,6 +147,7 @@ class GeneratedFarm:
                 profile=self._unsent_profiles.pop(sensor, None),
                 observation_tag=observation_tags[sensor],
                 battery=self._batteries.get(sensor),
+                excluded_model_bits=excluded_bits[sensor],
             )
             for sensor in sensors
         ]
@@ -165,8 +172,8 @@ class GeneratedFarm:
         self._last_job_round_ids[sensor] = round_id
 
 
-@lru_cache(maxsize=1)
-def _list_all_blocks(block_count: int) -> np.ndarray:
+@cache
+def list_all_blocks(block_count: int) -> np.ndarray:
     return np.arange(block_count, dtype=np.uint32)
 
 

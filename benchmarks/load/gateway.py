@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+import weakref
 
 import numpy as np
 from blake3 import blake3
@@ -16,6 +17,7 @@ from joulefed.learning.farm_weights import PartitionSums
 from joulefed.protocol import messages
 from joulefed.protocol.codec import compute_batch_digest
 from joulefed.protocol.messages import GatewayProfile, RoundStatus
+from joulefed.protocol.models import DEFAULT_MODEL_ID
 from joulefed.protocol.outcomes import RefusalReason
 from joulefed.protocol.settings import ModelLayout
 from load.updates import UpdateSource, sum_per_process
@@ -54,7 +56,7 @@ class GeneratedGateway(ScriptedGateway):
         self._fetcher = self._create_fetcher()
 
     def _create_fetcher(self) -> VersionFetcher:
-        return VersionFetcher(self._send_fetch, self.layout, Clock(), self._get_idle_time, self.download_type)
+        return VersionFetcher(self.send_fetch, self.layout, Clock(), self.get_idle_time, self.download_type)
 
     async def measure_connection(self) -> tuple[float, int]:
         """Return the seconds until the gateway holds its first version, and that version's bytes."""
@@ -83,12 +85,12 @@ class GeneratedGateway(ScriptedGateway):
             self.updates.used_blocks, self.status.version, self.model, hold_s
         )
 
-    async def _send_fetch(self, request: messages.FetchModel) -> messages.ModelBlocks:
+    async def send_fetch(self, request: messages.FetchModel) -> messages.ModelBlocks:
         reply = await self.client.send_request(request)
         self.fetched_bytes += len(reply.values) + sum(len(step.data) for step in reply.steps)
         return reply
 
-    def _get_idle_time(self) -> float:
+    def get_idle_time(self) -> float:
         return self.status.next_round_after_s if self.status.phase.has_ended else 0.0
 
     async def deliver_batch(self, open_status: RoundStatus, sensors: list[int]) -> bool:
@@ -104,19 +106,33 @@ class GeneratedGateway(ScriptedGateway):
             self.saved_batches.append(batch)
         return is_saved
 
-    async def get_version_digest(self) -> tuple[int, bytes] | None:
-        """Return the held version and the digest of its values, if the gateway holds the whole model."""
-        if self.model is None or len(self.model.blocks) < self.layout.block_count:
-            return None
-        return self.model.version, self.hash_values(self.model.values)
+    def list_held_models(self) -> dict[int, tuple[ModelLayout, CachedModel | None]]:
+        """By model id."""
+        return {DEFAULT_MODEL_ID: (self.layout, self.model)}
 
-    def hash_values(self, values: np.ndarray) -> bytes:
-        return blake3(values.tobytes()).digest()
+    async def get_version_digest(self) -> dict[int, tuple[int, bytes]]:
+        """Return the version and the digest of its values, by the id of each model that it holds whole."""
+        return {
+            model_id: (held.version, _hash_values(held.values))
+            for model_id, (layout, held) in self.list_held_models().items()
+            if held is not None and len(held.blocks) == layout.block_count
+        }
 
-    async def take_saved_sums(self) -> PartitionSums | None:
+    async def take_saved_sums(self) -> dict[int, PartitionSums]:
         batches = self.saved_batches.copy()
         self.saved_batches.clear()
-        return await sum_per_process(batches, self.layout)
+        return await sum_per_process(batches, {key: item[0] for key, item in self.list_held_models().items()})
+
+
+_digests: dict[int, bytes] = {}  # By the `id` of a live array, which thousands of gateways may share.
+
+
+def _hash_values(values: np.ndarray) -> bytes:
+    """`values` must no longer change."""
+    if id(values) not in _digests:
+        _digests[id(values)] = blake3(values.tobytes()).digest()
+        weakref.finalize(values, _digests.pop, id(values))
+    return _digests[id(values)]
 
 
 def _is_batch_saved(batch: messages.Batch, reply: messages.BatchReply) -> bool:

@@ -49,7 +49,8 @@ class JobTimeline:
     def _run_offload(self, sensor: int, now_s: float) -> None:
         self._farm.record_upload(sensor, self._slot)
         self._gateway.record_upload(sensor, now_s)
-        finish_s = max(now_s, self._cores_free_at_s[0]) + self._profile.job_cpu_s
+        scale = self._farm.world.job_cpu_scales.item(self._farm.job_model_ids.get(sensor, 0))
+        finish_s = max(now_s, self._cores_free_at_s[0]) + scale * self._profile.job_cpu_s
         heapq.heapreplace(self._cores_free_at_s, finish_s)
         self._gateway.schedule_event(finish_s, self._gateway.record_update, sensor)
 

@@ -20,8 +20,9 @@ from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.simulation.experiment import run_policy
 from joulefed.simulation.world.model import World
 from joulefed.simulation.world.scenario import EventKind, Scenario
+from load.added_models import SeveralModelsGateway, add_models
 from load.command_line import parse_count, parse_duration, report_progress
-from load.dense_gateway import PooledNormalUpdates, SharingGateway
+from load.dense_gateway import NETWORK_TRAINER, PooledNormalUpdates, SharingGateway, draw_initial_weights
 from load.farm_round import StormGateway
 from load.farms import is_dense, scale_reference_fleet
 from load.fleet import GatewayKind, connect_fleet
@@ -83,9 +84,8 @@ def prepare_model(scenario: Scenario) -> Iterator[ModelSettings]:
         return
     with tempfile.TemporaryDirectory(prefix="joulefed-benchmark-") as directory:
         path = Path(directory, "initial-weights.npz")
-        random = np.random.default_rng(scenario.seed)
-        np.savez(path, weights=0.05 * random.standard_normal(scenario.model.parameter_count, np.float32))
-        yield replace(scenario.model, trainer="disease_network:NetworkTrainer", initial_weights=str(path))
+        np.savez(path, weights=draw_initial_weights(scenario.model.parameter_count, scenario.seed))
+        yield replace(scenario.model, trainer=NETWORK_TRAINER, initial_weights=str(path))
 
 
 def choose_gateway_kind(scenario: Scenario, options: argparse.Namespace) -> GatewayKind:
@@ -98,12 +98,15 @@ def choose_gateway_kind(scenario: Scenario, options: argparse.Namespace) -> Gate
     if return_delays_s:
         bases.append(ReturningGateway)
         attributes["return_delays_s"] = return_delays_s
+    if scenario.added_model:
+        bases.append(SeveralModelsGateway)
     if options.fetch_first_copy:
         bases.append(NewGateway)
     if is_dense(scenario):
         bases.append(SharingGateway)
     if options.incompressible:
         attributes["update_source_type"] = PooledNormalUpdates if is_dense(scenario) else NormalUpdates
+        attributes["added_source_type"] = PooledNormalUpdates
     return GatewayKind((*bases, StormGateway), attributes)
 
 
@@ -160,6 +163,7 @@ async def measure_scenario(
     testbed: Testbed, scenario: Scenario, options: argparse.Namespace, profile_directory: Path | None = None
 ) -> tuple[dict, list[dict]]:
     """Return the figures of connecting the fleet, and those of each round."""
+    await add_models(testbed.operator, scenario)
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
         simulation = (
             None if options.skip_limit else executor.submit(_simulate_delays, scenario, options.policy)

@@ -21,7 +21,6 @@ class SharedVersions:
         self.first_fetch_lock = asyncio.Lock()
         self.first_model: CachedModel | None = None
         self.decoding_s = 0.0  # For a whole version, at the rate of the last reply.
-        self.digests: dict[int, bytes] = {}  # By version id.
         self._layout = layout
         self._values: dict[int, np.ndarray] = {}  # By version id. NaN in blocks that no reply has had.
         self._checked_replies: dict[tuple[int, int, int, int], ModelBlocks] = {}

@@ -154,27 +154,30 @@ class Testbed:
                 await asyncio.sleep(0.1)
 
     async def verify_round(self, round_id: int, acknowledged_count: int) -> RoundSummary:
-        """Raise JoulefedError unless the round published exactly the acknowledged updates."""
+        """Raise JoulefedError unless the round published exactly each model's acknowledged updates."""
         (summary,) = await self.operator.list_rounds(1, before_round_id=round_id + 1)
-        if summary.phase is RoundPhase.ABANDONED:
-            await self.generators.call_actors(GeneratedGateway.take_saved_sums)
-            await self.generators.call_actors(GeneratedGateway.get_version_digest)  # Every shard calls it.
-            raise AbandonedRoundError(summary)
+        acknowledged = await self.generators.call_actors(GeneratedGateway.take_saved_sums)
+        held = await self.generators.call_actors(GeneratedGateway.get_version_digest)
+        status = await self.operator.get_status(include_replicas=False)
+        parts = [(model, part) for model in status.models if (part := summary.select_model(model.model_id))]
+        for _, part in parts:
+            if part.phase is RoundPhase.ABANDONED:
+                raise AbandonedRoundError(part)
         if summary.phase is not RoundPhase.PUBLISHED or summary.update_count != acknowledged_count:
             raise JoulefedError(f"{acknowledged_count} updates were acknowledged, but the round is {summary}")
-        _, base = await self.operator.fetch_model(summary.version - 1)
-        _, published = await self.operator.fetch_model(summary.version)
-        acknowledged = await self.generators.call_actors(GeneratedGateway.take_saved_sums)
-        status = await self.operator.get_status(include_replicas=False)
-        checked_fraction = verify_version(base, published, acknowledged, summary, status)
-        if checked_fraction < 0.9:
-            report_progress(
-                f"farm limits leave {1 - checked_fraction:.0%} of the blocks for the audit to check"
-            )
-        held = filter(None, await self.generators.call_actors(GeneratedGateway.get_version_digest))
-        expected_digest = blake3(published.tobytes()).digest()
-        if any(version == summary.version and digest != expected_digest for version, digest in held):
-            raise JoulefedError(f"a gateway's values differ from the published version {summary.version}")
+        for model, part in parts:
+            _, base = await self.operator.fetch_model(part.version - 1, model.name)
+            _, published = await self.operator.fetch_model(part.version, model.name)
+            sums = [item.get(model.model_id) for item in acknowledged]
+            checked_fraction = verify_version(base, published, sums, part, model)
+            if checked_fraction < 0.9:
+                report_progress(
+                    f"farm limits leave {1 - checked_fraction:.0%} of {model.name} for the audit to check"
+                )
+            digests = {item[model.model_id] for item in held if model.model_id in item}
+            expected_digest = blake3(published.tobytes()).digest()
+            if any(version == part.version and digest != expected_digest for version, digest in digests):
+                raise JoulefedError(f"a gateway's values differ from version {part.version} of {model.name}")
         return summary
 
     async def run_audit(self) -> dict[str, int]:

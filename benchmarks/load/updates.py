@@ -19,7 +19,7 @@ from joulefed.learning.steps import compute_version
 from joulefed.learning.tensors import get_model_table
 from joulefed.planner.quorum import compute_farm_fraction
 from joulefed.protocol.messages import Batch, RoundStatus
-from joulefed.protocol.operator import ClusterStatus, RoundSummary
+from joulefed.protocol.operator import ModelStatus, RoundSummary
 from joulefed.protocol.settings import ModelLayout
 from joulefed.simulation.dataset import Dataset
 
@@ -99,18 +99,20 @@ class _Training:
 
 _get_training = cache(_Training)
 _farm_indexes = itertools.count()
-_process_sums: dict[ModelLayout, PartitionAccumulator] = {}
+_process_sums: dict[int, PartitionAccumulator] = {}  # By model id.
 
 
-async def sum_per_process(batches: Iterable[Batch], layout: ModelLayout) -> PartitionSums | None:
-    """Of the actors that call this together, one gets the sums of all, and the others None."""
-    if layout not in _process_sums:
-        _process_sums[layout] = PartitionAccumulator(layout)
+async def sum_per_process(
+    batches: Iterable[Batch], layouts: dict[int, ModelLayout]
+) -> dict[int, PartitionSums]:
+    """Of the actors that call this together, one gets the sums of all, by model id, and the others none."""
     farm = next(_farm_indexes)
     for batch in batches:
-        _process_sums[layout].add_batch(farm, batch)
+        if batch.model_id not in _process_sums:
+            _process_sums[batch.model_id] = PartitionAccumulator(layouts[batch.model_id])
+        _process_sums[batch.model_id].add_batch(farm, batch)
     await asyncio.sleep(0)
-    return _process_sums.pop(layout).summarize_sums() if layout in _process_sums else None
+    return {model_id: _process_sums.pop(model_id).summarize_sums() for model_id in list(_process_sums)}
 
 
 def verify_version(
@@ -118,7 +120,7 @@ def verify_version(
     published: np.ndarray,
     acknowledged: Sequence[PartitionSums | None],
     summary: RoundSummary,
-    status: ClusterStatus,
+    status: ModelStatus,
 ) -> float:
     """Raise JoulefedError unless `published` is `base` plus the coded weighted mean of `acknowledged`.
 
@@ -126,7 +128,7 @@ def verify_version(
     its share of the weight.
     """
     precision_bits = status.settings.precision_bits
-    total = Accumulator(status.model.layout)
+    total = Accumulator(status.specification.layout)
     parts = list(filter(None, acknowledged))
     is_checked = np.ones(len(base), bool)
     part_scales = compute_farm_scales(
@@ -136,7 +138,9 @@ def verify_version(
         total.merge(part.accumulator)
         for farm_scales in scales.values():
             is_checked[list(farm_scales) if isinstance(farm_scales, dict) else slice(None)] = False
-    expected = compute_version(base, total, get_model_table(status.model), precision_bits, summary.round_id)
+    expected = compute_version(
+        base, total, get_model_table(status.specification), precision_bits, summary.round_id
+    )
     errors = np.abs(published - expected)[is_checked]
     tolerance = 1e-6 * max(np.abs(published).max(), np.abs(base).max())
     # Another order of summation can move a value across a rounding threshold, about once in 10 million.

@@ -26,6 +26,16 @@ def test_trace_agrees_with_the_measures_and_training_lowers_the_loss(tmp_path):
     assert "held-out loss" in ElementTree.parse(figure).getroot().itertext()
 
 
+def test_several_models_are_listed_and_named_in_the_trace(tmp_path):
+    trace = tmp_path / "trace.csv"
+    result = run_for_json("simulate", "several_models", "--rounds", 2, "--trace", trace)
+    rows = [row for row in csv.DictReader(trace.read_text().splitlines()) if row["outcome"] == "applied"]
+    assert [model["name"] for model in result["models"]] == ["default", "dense", "candidate"]
+    for model in result["models"]:
+        assert model["published_count"] == 2
+        assert model["applied_count"] == sum(row["model"] == model["name"] for row in rows)
+
+
 def test_comparison_matches_single_runs_and_its_report_escapes_the_name(tmp_path):
     scenario, report = tmp_path / "<script>.toml", tmp_path / "report.html"
     scenario.write_text("round_count = 2\nfleet.farm_sizes = [12]")

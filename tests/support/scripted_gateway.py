@@ -12,6 +12,7 @@ from joulefed.protocol.messages import (
     Declare,
     GatewayProfile,
     ModelDeclaration,
+    ModelTerms,
     Rejected,
     RoundChanged,
     RoundStatus,
@@ -30,6 +31,7 @@ class ScriptedGateway:
         self.layout = layout
         self.status: RoundStatus | None = None
         self.precision_bits = 32
+        self.model_terms: dict[int, ModelTerms] = {}
         self._status_changed = asyncio.Event()
 
     async def declare_profile(self, profile: GatewayProfile) -> Declare:
@@ -62,6 +64,7 @@ class ScriptedGateway:
                 )
             )
             self.record_terms(reply)
+            self.model_terms = reply.get_models()
             self.record_status(reply.status)
 
     def record_terms(self, reply: RoundChanged) -> None:

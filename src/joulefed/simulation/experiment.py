@@ -85,11 +85,11 @@ def find_largest_quorum(
 
 
 def _is_sustained(world: World, policy: PolicyName) -> bool:
-    """Return True if MIN_PUBLISHED_PERCENT of the rounds publish. The run stops once that is impossible."""
+    """Return True if MIN_PUBLISHED_PERCENT of the rounds publish every due model. It may stop early."""
     simulation, round_count = Simulation(world, policy), world.scenario.round_count
     abandoned_count = 0
     for _ in range(round_count):
-        abandoned_count += simulation.run_round().publish_delay_s is None
+        abandoned_count += not all(simulation.run_round().get_model_outcomes().values())
         if 100 * abandoned_count > (100 - MIN_PUBLISHED_PERCENT) * round_count:
             return False
     return True

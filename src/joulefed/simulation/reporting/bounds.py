@@ -90,7 +90,7 @@ def compute_published_count_bound(world: World) -> int:
     bound is the least sum over the divisions of the run into intervals.
     """
     scenario, columns = world.scenario, world.sensors
-    quorum = scenario.build_round_settings().lowest_quorum
+    quorum = min(settings.lowest_quorum for settings in scenario.list_model_settings())
     dropout = float(world.events.dropout_probability.list_values().min())
     best_link_scale = world.events.link_scale.list_values().max(initial=1.0)
     best_link_scale *= math.exp(NOISE_SIGMA_COUNT * scenario.link.fading_sigma)
@@ -123,8 +123,8 @@ def compute_published_count_bound(world: World) -> int:
 
 
 def compute_bounds(world: World) -> Bounds:
-    """Return the bounds over the scenario's rounds. Those on delay are for the full quorum."""
-    quorum = world.scenario.build_round_settings().quorum
+    """Return the bounds over the scenario's rounds. Those on delay are for the lowest full quorum."""
+    quorum = min(settings.quorum for settings in world.scenario.list_model_settings())
     delays_s = [
         compute_publish_delay_bound(world, index, quorum) for index in range(world.scenario.round_count)
     ]

@@ -75,6 +75,9 @@ class RoundResult:
     # By id, for each model that was due: whether it published. Default: model 0, if the round did.
     model_outcomes: dict[int, bool] | None = None
 
+    def get_model_outcomes(self) -> dict[int, bool]:
+        return {0: self.publish_delay_s is not None} if self.model_outcomes is None else self.model_outcomes
+
     @cached_property
     def job_columns(self) -> JobColumns:
         """The jobs that a sensor was told to run."""
@@ -301,12 +304,7 @@ class MeasureRecorder:
         world, jobs = self._world, result.job_columns
         model_ids = jobs["model"][applied]
         self._has_farm_applied[model_ids, world.sensors.farm[jobs["sensor"][applied]]] = True
-        outcomes = (
-            {0: result.publish_delay_s is not None}
-            if result.model_outcomes is None
-            else result.model_outcomes
-        )
-        for model_id, is_published in outcomes.items():
+        for model_id, is_published in result.get_model_outcomes().items():
             model = self._models[model_id]
             model.published_count += is_published
             model.abandoned_count += not is_published
