@@ -14,8 +14,10 @@ from joulefed import __version__
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig, load_config
+from joulefed.deployment.new_model import build_new_model
 from tests.deployment.guide_runner import GATEWAY, REPLICA_NAMES, WORKSTATION, read_blocks
 from tests.deployment.guide_steps import OPERATOR_CONFIG, SUBSTITUTIONS, deploy_cluster, open_guide_runner
+from tests.support.drifting_trainer import DRIFTING_MODEL
 from tests.support.guide_shell import REPOSITORY
 
 RELEASE_COMMITS = {"0.1.0": "7053786", "0.2.0": "e5677ab", "0.3.0": "c74a410", "0.4.0": "201b5ab"}
@@ -120,7 +122,14 @@ async def test_gateway_of_0_4_0_and_sensors_of_0_1_0_train_on_the_upgraded_clust
     async with deploy_release("0.4.0", tmp_path) as (guide, operator):
         await upgrade_replicas(guide, operator, "0.4.0")
         assert list(guide.source_directories) == [GATEWAY, *SENSOR_IDS]
-        await wait_for_training_round(operator)
+        await operator.add_model(
+            build_new_model("frost", DRIFTING_MODEL, {"quorum": 1, "priority": 1}, "frost")
+        )
+        await wait_for_training_round(
+            operator
+        )  # This gateway cannot run it, which must not delay the default.
+        assert (await operator.list_rounds(1, name="frost"))[0].assigned_count == 0
+        await operator.retire_model("frost")
 
         await operator.quarantine_farm("hillside")
         await wait_for_sit_out(guide, operator, tmp_path / "s1.log")
