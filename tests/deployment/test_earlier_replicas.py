@@ -60,7 +60,7 @@ async def test_restore_that_cannot_be_renumbered_is_refused_below_the_mark(autho
 
 
 async def test_rollback_names_its_version_if_the_reply_does_not(client):
-    status = build_cluster_status(MemoryLog().view, 0.0)
+    status = replace(build_cluster_status(MemoryLog().view, 0.0), models=())
     client._wait_for_gap.return_value = replace(status, model_version=3)
     client.call_endpoint.return_value = replace(status, model_version=5)
     assert (await OperatorClient.roll_back_model(client, 1)).rollback_version == 4
