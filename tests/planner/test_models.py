@@ -91,6 +91,18 @@ def test_priority_decides_who_gets_scarce_slots_and_equal_models_take_turns(prio
     assert [sum(outcome[model_id] for outcome in outcomes) for model_id in range(3)] == expected
 
 
+@pytest.mark.parametrize("policy", [PolicyName.INCREMENTAL, PolicyName.BATCH])
+@pytest.mark.parametrize(("small_size", "limits"), [(30, (20, 7)), (6, (60, 21))])
+def test_no_farm_exceeds_its_share_of_any_model_unless_the_others_are_too_small(policy, small_size, limits):
+    fleet = f"fleet.farm_sizes = {[200, *[small_size] * 6]}\nround.quorum = 60"
+    world = build_world(fleet, "gateway.capacity = 100", add_models("quorum = 21"))
+    simulation = Simulation(world, policy)
+    for result in (simulation.run_round() for _ in range(3)):
+        assert all(result.model_outcomes.values())
+        for model_id, limit in enumerate(limits):
+            assert np.bincount(result.jobs["gateway"][result.jobs["model"] == model_id]).max() <= limit
+
+
 def test_model_trains_only_once_in_its_period():
     world = build_world(FLEET, add_models("quorum = 20, training_period_s = 2700"))
     measures, _ = run_rounds(world, None, 6)

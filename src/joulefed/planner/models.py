@@ -41,6 +41,7 @@ def sum_forecasts(parts: Sequence[ModelForecast]) -> ModelForecast:
         possible_count=sum(part.possible_count for part in parts),
         joint_count=sum(part.joint_count for part in parts),
         joint_offload_count=sum(part.joint_offload_count for part in parts),
+        capped_count=sum(part.capped_count for part in parts),
         success_rate=weighted_rate / sum(weights),
     )
 

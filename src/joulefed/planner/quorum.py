@@ -1,5 +1,6 @@
 """The choice of a round's quorum, and each farm's share of it."""
 
+import math
 from collections.abc import Sequence
 
 from joulefed.planner.types import PartitionForecast
@@ -13,6 +14,12 @@ MAX_EQUAL_SHARE_COUNT = 2
 def compute_farm_fraction(farm_count: int) -> float:
     """Return the largest fraction of a version that one of `farm_count` farms may supply."""
     return max(MAX_FARM_FRACTION, MAX_EQUAL_SHARE_COUNT / max(farm_count, 1))
+
+
+def compute_farm_limit(quorum: int, farm_count: int) -> float:
+    """Return the most jobs that one farm gets, unless the others cannot supply the rest of `quorum`."""
+    fraction = compute_farm_fraction(farm_count)
+    return max(math.floor(fraction * quorum + 1e-9), 1) if fraction < 1 else math.inf
 
 
 def choose_quorums(models: Sequence[RoundSettings], forecasts: Sequence[PartitionForecast]) -> list[int]:

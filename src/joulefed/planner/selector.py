@@ -96,9 +96,10 @@ class Selector:
         admission = Admission(snapshot.queues, snapshot.count_farm_room(), now_s)
         if len(sensors) or not state.policy.has_forecast:
             _answer_check_ins(snapshot, admission, decisions)
-        plan = Plan(jobs := _label_jobs(state, admission.jobs, now_s), decisions)
+        jobs = _label_jobs(state, admission.jobs, now_s)
         if snapshot.demand and len(jobs):
-            snapshot.demand.label_jobs(jobs)
+            jobs = snapshot.demand.label_jobs(jobs)
+        plan = Plan(jobs, decisions)
         snapshot.added_job_count += len(jobs)
         if len(jobs) and snapshot.terms:
             hold_until_s = snapshot.terms.compute_holds(can_shorten=False)[jobs["gateway"]]
@@ -310,7 +311,7 @@ def _add_offers(snapshot: Snapshot, admission: Admission, plan: Plan, holders: I
     cancelled = np.append(cancelled, recalled)
     offers = _label_jobs(state, offers, now_s)
     if snapshot.demand and len(offers):
-        snapshot.demand.label_offers(offers)
+        offers = snapshot.demand.label_offers(offers)
     return plan._replace(offers=offers, cancelled=cancelled, terms=records)
 
 

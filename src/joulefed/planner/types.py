@@ -196,6 +196,8 @@ class ModelForecast(msgspec.Struct, frozen=True, array_like=True):
     joint_count: float = math.inf  # Further jobs of this model and those before it together,
     joint_offload_count: float = math.inf  # and the same without model 0.
     success_rate: float = 0.9
+    farm_count: int = 0  # Those that can train it.
+    capped_count: float = math.inf  # The part of `possible_count` within the farms' limit.
 
 
 class PartitionForecast(msgspec.Struct, frozen=True, array_like=True):

@@ -174,6 +174,10 @@ class RoundState:
     def get_elapsed_time(self, now_s: float) -> float:
         return max(now_s - self.spec.opened_at_s, 0.0)
 
+    def get_late_fraction(self, now_s: float) -> float:
+        """From 0 to 1 over the second third of the round: the doubt that a jobless sensor will still poll."""
+        return min(max(self.get_elapsed_time(now_s) / self.floor_start_s - 1, 0), 1)
+
     def compute_min_interval(self, now_s: float) -> float:
         backoff_s = min(MIN_INTERVAL_FRACTION * self.get_elapsed_time(now_s), (self.limit_at_s - now_s) / 4)
         return max(self.step_s, backoff_s)

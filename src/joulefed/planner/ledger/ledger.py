@@ -612,6 +612,7 @@ class Ledger:
         jobs.write_records(sensors, rows)
         is_resolved = self.charges.resolver[sensors] >= 0
         self._change_charges(sensors[is_resolved], costs_j[is_resolved])
+        jobs.write_rows(sensors[is_resolved], model_bits=1 << rows["model"][is_resolved])
         self.charges.write_rows(sensors, resolver=-1)
         # A limit from the recorded report may exceed the priced one. `repeat_jobs` then raises the price.
         stated_bytes = rows["upload_limit_bytes"]

@@ -21,7 +21,7 @@ from joulefed.planner.selection.demand import MAX_WHOLE_FARM_FRACTION, Demand
 from joulefed.planner.selection.ranking import FinishTimes
 from joulefed.planner.selection.tally import Tally
 from joulefed.planner.selection.target import ROUNDING_COUNT, Target, TimeGrid, compute_margin
-from joulefed.planner.types import Floats, Indexes
+from joulefed.planner.types import Floats, Indexes, Mask
 from joulefed.protocol.models import MAX_MODEL_COUNT
 
 # Models whose eligible sensors differ in number by less than this factor count as equally constrained.
@@ -151,6 +151,10 @@ class Allocation:
         for position in self._order:
             mode = int(self._demand.models[position].is_local)
             own_at_s = np.where(self._is_eligible[position], self._finish_at_s[mode], np.inf)
+            if self._demand.farm_limits.may_bind:
+                rows = ((own_at_s < np.inf) & (self._yields[mode] > 0)).nonzero()[0]
+                rows = rows[own_at_s[rows].argsort()]
+                own_at_s[rows[~self._find_allowed_rows(position, rows)]] = np.inf
             joint_at_s = np.minimum(joint_at_s, own_at_s)
             joint_needs += curves[:, position].clip(0)
             for finish_at_s, needs in ((own_at_s, curves[:, position]), (joint_at_s, joint_needs)):
@@ -215,6 +219,9 @@ class Allocation:
                 mode = int(models[position].is_local)
                 rows = orders[mode]
                 rows = rows[self._is_eligible[position][rows] & (chosen[rows] < 0)]
+                if self._demand.farm_limits.may_bind:
+                    own = (chosen == position).nonzero()[0]
+                    rows = rows[self._find_allowed_rows(position, np.append(own, rows))[len(own) :]]
                 rows = rows[: _count_prefix(self._yields[mode, rows], limits[position] - counts[position])]
                 chosen[rows] = position
                 counts[position] += self._yields[mode, rows].sum()
@@ -228,6 +235,12 @@ class Allocation:
                 np.inf if is_short else self._prices[mode, rows].max(initial=0) * (1 + 1e-5)
             )
         return chosen, max_prices
+
+    def _find_allowed_rows(self, position: int, rows: Indexes) -> Mask:
+        """Return which of `rows`, in order, are within their farms' limits for the model at `position`."""
+        farms = self._options.farms[rows]
+        allowances = self._demand.farm_limits.compute_allowances()[position]
+        return np.asarray(rank_within_groups(farms, np.zeros(len(rows))) < allowances[farms])
 
     def _deal_candidates(self, chosen: Indexes) -> Indexes:
         """Return each candidate's model index. Every model keeps the expected updates that it has chosen."""

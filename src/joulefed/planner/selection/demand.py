@@ -7,7 +7,7 @@ trains one model has no `Demand`.
 
 import math
 from collections.abc import Sequence
-from itertools import compress
+from itertools import compress, product
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,11 +15,13 @@ from msgspec.structs import replace
 from joulefed.planner import models as model_rules
 from joulefed.planner.arrays import hash_to_unit_interval
 from joulefed.planner.cohorts import find_scarce_models
-from joulefed.planner.estimates.history import DEFAULT_ATTENDANCE, DEFAULT_SUCCESS_RATE, update_rate
+from joulefed.planner.estimates.history import DEFAULT_SUCCESS_RATE, update_rate
 from joulefed.planner.estimates.progress import Progress
 from joulefed.planner.estimates.round_state import NO_MODEL, SURPLUS, RoundState
 from joulefed.planner.selection.candidates import Candidates
+from joulefed.planner.selection.farm_limits import FarmLimits
 from joulefed.planner.selection.options import Options
+from joulefed.planner.selection.supply import Supply
 from joulefed.planner.types import (
     Floats,
     Indexes,
@@ -32,82 +34,9 @@ from joulefed.planner.types import (
 from joulefed.protocol.outcomes import Mode
 
 BACKOFF_ROUND_COUNT = 7  # A model whose jobs fail gets none in so many further rounds.
-MIN_MISSING_WEIGHT = 0.25  # Until the wake window ends, a missing sensor counts as at least this much.
 MIN_PRIORITY_SCALE = 0.05
 # A farm serves a single model if its jobs are at most this fraction of that model's quorum.
 MAX_WHOLE_FARM_FRACTION = 1 / 12
-
-
-class _Supply:
-    """The further jobs that the partition's sensors could run, with optimistic counts of doubtful ones."""
-
-    def __init__(
-        self, state: RoundState, progress: Progress, candidates: Candidates, job_counts: Floats, now_s: float
-    ) -> None:
-        """`job_counts` is by farm: the most jobs that the known candidates can run in the time left."""
-        ledger, options, arrivals = state.ledger, candidates.options, state.arrivals
-        table = ledger.gateways
-        heard_s = state.get_heard_time(now_s)
-        weights = np.minimum(candidates.probabilities / DEFAULT_ATTENDANCE, 1.0)
-        is_doubtful = options.is_last_resort.copy()
-        if state.get_elapsed_time(now_s) < state.floor_start_s:  # A gateway that is down may return.
-            is_doubtful |= ~progress.is_live.take(options.local_gateways)
-        weights[: candidates.arrived_count][is_doubtful[: candidates.arrived_count]] = 1.0
-        if not arrivals.has_window_ended(heard_s):
-            missing = slice(candidates.arrived_count, candidates.known_count)
-            weights[missing] = np.maximum(weights[missing].clip(MIN_MISSING_WEIGHT), is_doubtful[missing])
-
-        standby_gateways, standby_bits, standby_weights = _list_standby_sensors(state)
-        self._farms = np.append(options.farms, table.farm[standby_gateways])
-        self._weights = np.append(weights, standby_weights)
-        self._offload_bits = np.append(options.find_offload_bits(), standby_bits)
-        self._can_train = np.append(options.local_airtime_s < np.inf, np.zeros(len(standby_bits), bool))
-        unscheduled = slice(candidates.known_count, None)
-        self._max_counts = job_counts + np.bincount(
-            self._farms[unscheduled], self._weights[unscheduled], len(job_counts)
-        )
-        remaining_s = state.limit_at_s - max(now_s, state.opened_at_s)
-        core_counts = table.core_count * (remaining_s // np.maximum(state.job_cpu_s, 1e-9))
-        slot_counts = np.minimum(state.slot_counts, core_counts.clip(0))
-        self._slot_counts = np.bincount(table.farm + 1, slot_counts, len(job_counts) + 1)[1:]
-        self._local_bits = state.local_bits
-        # The models for which sensors that nobody knows yet may check in.
-        self._unbounded_bits = 0
-        is_incomplete = (
-            arrivals.expects_unknown_sensors(heard_s) and 2 * arrivals.unknown_count > arrivals.arrived_count
-        )
-        is_incomplete |= state.contacts.is_recovering(now_s)
-        if is_incomplete or arrivals.may_lack_farms(state.get_elapsed_time(now_s)):
-            is_active = state.contacts.table.is_active & ~table.is_disabled
-            self._unbounded_bits = int(np.bitwise_or.reduce(ledger.get_model_bits()[is_active]))
-
-    def count_jobs(self, model_bits: int) -> float:
-        """Return the most jobs that the models in `model_bits` can get together."""
-        if model_bits & self._unbounded_bits:
-            return math.inf
-        can_train = self._can_train & bool(model_bits & self._local_bits)
-        is_eligible = can_train | (self._offload_bits & model_bits != 0)
-        counts = np.bincount(self._farms, self._weights * is_eligible, len(self._slot_counts))
-        local_counts = np.bincount(self._farms, self._weights * can_train, len(counts))
-        counts = np.minimum(counts, np.minimum(local_counts + self._slot_counts, self._max_counts))
-        return math.ceil(float(counts.sum()) - 1e-6)
-
-
-def _list_standby_sensors(state: RoundState) -> tuple[Indexes, Indexes, Floats]:
-    """Return the gateway, the model bits and the weight of groups of the sensors whose farms could join."""
-    reports = state.ledger.reports
-    sensors = (state.arrivals.table.is_on_standby & reports.has_labels & (reports.relay >= 0)).nonzero()[0]
-    relays = reports.relay[sensors]
-    excluded_bits = reports.excluded_model_bits[sensors] & state.due_bits
-    is_single = excluded_bits != 0
-    counts = np.bincount(relays[~is_single])
-    groups = counts.nonzero()[0]
-    gateways = np.append(groups, relays[is_single])
-    # To wait for a few farms, a round would have all others join too. Those few are called into the next.
-    bits = state.ledger.get_model_bits()[gateways] & ~state.called_bits
-    bits[len(groups) :] &= ~excluded_bits[is_single]
-    weights = np.append(counts[groups], np.ones(len(gateways) - len(groups)))
-    return gateways, bits, state.statistics.able_fraction * weights.astype(np.float64)
 
 
 class Demand:
@@ -122,16 +51,17 @@ class Demand:
         peers: Sequence[PartitionForecast],
         now_s: float,
     ) -> None:
-        """`candidates` must be priced for all due models. `job_counts` is as in `_Supply`."""
+        """`candidates` must be priced for all due models. `job_counts` is as in `Supply`."""
         self._state = state
         self.models = models = state.models
         state.called_bits = find_scarce_models(state.ledger, state.spec, len(peers) + 1)
-        self._own = _forecast_models(
-            state, progress, _Supply(state, progress, candidates, job_counts, now_s), now_s
-        )
+        self.farm_limits = FarmLimits(state, progress, peers, now_s)
+        supply = Supply(state, progress, candidates, job_counts, now_s)
+        self._own = _forecast_models(state, progress, supply, self.farm_limits, now_s)
         partitions = model_rules.collect_forecasts(state.spec.round_id, len(models), peers)
         self._partition_count = 1 + len(partitions)
         self.totals = [model_rules.sum_forecasts(parts) for parts in zip(self._own, *partitions, strict=True)]
+        self.farm_limits.raise_limits(self.totals)
         self.failing_bits = sum(
             model.bit for model in compress(models, model_rules.find_failing_models(self.totals))
         )
@@ -197,6 +127,7 @@ class Demand:
                 expected_count=own.expected_count + own.success_rate * count,
                 committed_count=committed_count + own.success_rate * count,
                 possible_count=max(own.possible_count - count, 0),
+                capped_count=max(own.capped_count - count, 0),
             )
             for own, count, committed_count in zip(
                 self._own, self._added_counts.tolist(), self.committed_counts.tolist(), strict=True
@@ -222,9 +153,10 @@ class Demand:
         state = self._state
         offload_bits = options.find_offload_bits()
         bits = offload_bits | state.local_bits * (options.local_airtime_s < np.inf)
+        bits &= self.farm_limits.find_open_bits(options.sensors)
         can_train = state.local_bits >> self.choose_models(options.sensors, bits) & 1 != 0
         is_needed = state.sensors.model[options.sensors] != SURPLUS
-        is_needed |= not excludes_surplus
+        is_needed = (is_needed | (not excludes_surplus)) & (bits != 0)
         is_lacking = np.maximum(self.quotas, self.shares * self._jobless_counts) > self._added_counts
         if lacking_bits := sum(model.bit for model in compress(self.models, is_lacking)):
             is_needed &= bits & lacking_bits != 0
@@ -244,27 +176,32 @@ class Demand:
             )
         return indexes
 
-    def label_offers(self, offers: Records) -> None:
-        offers["model"] = self.choose_models(offers["sensor"].copy(), self._find_job_bits(offers))
+    def label_offers(self, offers: Records) -> Records:
+        """Set each offer's model. Return those that their farms' limits allow."""
+        return self._label_rows(offers, [np.full(len(self.models), np.inf)], np.zeros(len(self.models)))
 
-    def label_jobs(self, jobs: Records) -> None:
-        """Set each job's model. No model gets a spare job while another that could use it lacks one."""
-        bits = self._find_job_bits(jobs)
-        preferred = self.choose_models(jobs["sensor"].copy(), bits)
-        is_free = bits & (bits - 1) != 0  # It can serve several models.
-        added_counts = self._added_counts
-        added_counts += [np.count_nonzero(~is_free & (preferred == model.index)) for model in self.models]
-        for limits in (self.shares * self._jobless_counts, self.quotas / DEFAULT_SUCCESS_RATE):
-            for may_move in (False, True):
-                for position, model in enumerate(self.models):
-                    is_eligible = bits & model.bit != 0 if may_move else preferred == model.index
-                    room_count = max(math.ceil(limits[position] - added_counts[position] - 1e-6), 0)
-                    rows = (is_free & is_eligible).nonzero()[0][:room_count]
-                    preferred[rows] = model.index
+    def label_jobs(self, jobs: Records) -> Records:
+        """As `label_offers`. No model gets a spare job while another that could use it lacks one."""
+        limits = [self.shares * self._jobless_counts, self.quotas / DEFAULT_SUCCESS_RATE]
+        return self._label_rows(jobs, [*limits, np.full(len(self.models), np.inf)], self._added_counts)
+
+    def _label_rows(self, jobs: Records, stages: list[Floats], counts: Floats) -> Records:
+        """Raise `counts` to the limits of each of `stages` in turn: first with each job's allocated model."""
+        sensors = jobs["sensor"].copy()
+        bits = self._find_job_bits(jobs) & self.farm_limits.find_open_bits(sensors)
+        preferred = self.choose_models(sensors, bits)
+        is_free = bits != 0
+        order = (bits & (bits - 1) != 0).argsort(kind="stable")  # A job that can serve only one goes first.
+        for limits, may_move in product(stages, (False, True)):
+            for position, model in enumerate(self.models):
+                is_eligible = is_free & (bits & model.bit != 0) & (may_move | (preferred == model.index))
+                if len(rows := order[is_eligible[order]]):
+                    max_count = np.ceil(limits[position] - counts[position] - 1e-6)
+                    rows = rows[self.farm_limits.take_rooms(position, sensors[rows], max_count)]
+                    jobs["model"][rows] = model.index
                     is_free[rows] = False
-                    added_counts[position] += len(rows)
-        added_counts += [np.count_nonzero(is_free & (preferred == model.index)) for model in self.models]
-        jobs["model"] = preferred
+                    counts[position] += len(rows)
+        return jobs.compress((bits != 0) & ~is_free)
 
     def learn_round(self) -> None:
         """Keep which models have failed, and which farms have trained each."""
@@ -313,7 +250,7 @@ def _is_backed_off(state: RoundState, model_id: int) -> bool:
 
 
 def _forecast_models(
-    state: RoundState, progress: Progress, supply: _Supply, now_s: float
+    state: RoundState, progress: Progress, supply: Supply, farm_limits: FarmLimits, now_s: float
 ) -> list[ModelForecast]:
     is_pending = progress.is_running & ~progress.is_due
     is_live = progress.is_live.take(progress.gateways)
@@ -323,7 +260,7 @@ def _forecast_models(
     is_trial = progress.is_due & (is_heard | ~progress.is_running)
     forecasts = []
     joint_bits = 0
-    for model in state.models:
+    for position, model in enumerate(state.models):
         is_own = progress.models == model.index
         joint_bits |= model.bit
         accepted_count = int(np.count_nonzero(progress.is_accepted & is_own))
@@ -337,6 +274,8 @@ def _forecast_models(
             possible_count=supply.count_jobs(model.bit),
             joint_count=supply.count_jobs(joint_bits),
             joint_offload_count=supply.count_jobs(joint_bits & ~state.local_bits),
+            farm_count=farm_limits.farm_counts.item(position),
+            capped_count=farm_limits.count_capped_jobs(position, supply),
             success_rate=0.0 if _is_backed_off(state, model.model_id) else success_rate,
         )
         forecasts.append(forecast)

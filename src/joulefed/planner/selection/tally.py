@@ -19,7 +19,7 @@ from joulefed.planner.estimates.history import DEFAULT_SUCCESS_RATE, update_rate
 from joulefed.planner.estimates.progress import Progress
 from joulefed.planner.estimates.round_state import RoundState
 from joulefed.planner.ledger.tables import JobPhase
-from joulefed.planner.quorum import compute_farm_fraction
+from joulefed.planner.quorum import compute_farm_limit
 from joulefed.planner.selection.candidates import Candidates
 from joulefed.planner.selection.demand import Demand
 from joulefed.planner.selection.schedule import Schedule
@@ -123,9 +123,8 @@ class Tally:
 
     @property
     def farm_limit(self) -> float:
-        """The most jobs that one farm gets, unless the others cannot supply the rest of the quorum."""
-        fraction = compute_farm_fraction(self.farm_count)
-        return max(math.floor(fraction * self.state.quorum + 1e-9), 1) if fraction < 1 else math.inf
+        """Of a round with one model. Several have limits of their own."""
+        return math.inf if self.demand else compute_farm_limit(self.state.spec.quorum, self.farm_count)
 
     def get_schedule(self, is_included: Mask) -> Schedule:
         """Return the schedule of the first candidates, for which `is_included` is true."""
@@ -194,6 +193,8 @@ class Tally:
 
     def compute_farm_allowances(self) -> Floats:
         """Return how many more jobs each farm may have."""
+        if self.demand:
+            return np.asarray(self.demand.farm_limits.compute_allowances()[self.demand.is_served].sum(axis=0))
         # A farm must not raise its limit by losing jobs, unless the round cannot publish without that farm.
         rate = DEFAULT_SUCCESS_RATE - self._late_fraction * (DEFAULT_SUCCESS_RATE - self._common_success_rate)
         measured_rate = min(rate, self.progress.offload_rate, self.progress.local_rate)
@@ -211,6 +212,8 @@ class Tally:
 
     def count_farm_room(self) -> Floats:
         """Return the allowances after every job and offer whose update could still be accepted."""
+        if self.demand:
+            return np.asarray(self.demand.farm_limits.count_rooms()[self.demand.is_served].sum(axis=0))
         ledger, allowances = self.state.ledger, self.compute_farm_allowances()
         if allowances.min(initial=np.inf) >= self.state.max_farm_size:
             return np.full(len(allowances), np.inf)
@@ -305,14 +308,13 @@ class Tally:
 
     @property
     def _late_fraction(self) -> float:
-        """From 0 to 1 over the second third of the round: the doubt that a jobless sensor will still poll."""
-        return min(max(self.state.get_elapsed_time(self.now_s) / self.state.floor_start_s - 1, 0), 1)
+        return self.state.get_late_fraction(self.now_s)
 
     def _count_capped_updates(self, is_healthy: Mask, missing: Indexes) -> tuple[float, tuple[float, ...]]:
         """Return the expected updates within the farms' limit, and what a limit 1, 2, 4... higher adds."""
         state, limit = self.state, self.farm_limit
         elapsed_s = state.get_elapsed_time(self.now_s)
-        if state.arrivals.may_lack_farms(elapsed_s) and elapsed_s < state.floor_start_s:
+        if self.demand or (state.arrivals.may_lack_farms(elapsed_s) and elapsed_s < state.floor_start_s):
             return math.inf, ()
         timeout_at_s = state.contacts.get_evidence_time(self.now_s)
         timeout_at_s -= LIMIT_TIMEOUT_FRACTION * state.spec.settings.close_after_s
