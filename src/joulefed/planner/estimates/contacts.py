@@ -6,7 +6,8 @@ alone decides which, since a gateway that nothing was asked of is silent too. It
 evidence: a missed report, an overdue offload, or a sensor that has left it for a sibling.
 
 When the partition itself stalls, as in a failover, every gateway falls silent together. That silence is no
-evidence, and neither is the partial backlog of the seconds after it.
+evidence, and neither is the partial backlog of the seconds after it. If it lasts from the announcement until
+after the opening, each gateway's first report has waited since then, and the *backlog* follows in its second.
 """
 
 import math
@@ -37,6 +38,8 @@ class ContactTable(Table):
     batch_sent_at_s: Floats = add_column("f8", -np.inf)
     next_batch_at_s: Floats = add_column("f8", -np.inf)
     retry_end_at_s: Floats = add_column("f8", -np.inf)  # Sensors that an outage turned away return by then.
+    has_stale_report: Mask = add_column("?", False)  # Its first report, which has yet to arrive, is old.
+    backlog_end_at_s: Floats = add_column("f8", -np.inf)  # Its second report arrives by then.
 
 
 class Contacts:
@@ -50,6 +53,8 @@ class Contacts:
         self.contact_at_s = float(ledger.gateways.contact_at_s.max(initial=spec.opened_at_s))
         self._stalled_at_s, self._recovered_at_s = self.contact_at_s, -math.inf
         self._is_stalled = False
+        self._has_reports = False
+        self.restart_end_at_s = -math.inf  # After such an outage, the other partitions are back by then.
         table.reported_at_s[ledger.gateways.takes_offers] = min(now_s, spec.opened_at_s)
         if self.contact_at_s > spec.opened_at_s:  # After a takeover, the predecessor's terms are unknown.
             end_at_s = spec.opened_at_s + (history.statistics.close_delay_s or 0.0)
@@ -70,15 +75,31 @@ class Contacts:
     def record_reports(self, senders: Indexes, now_s: float) -> None:
         """The reply to `senders` sets their next report's times again, if it has terms."""
         table, gateways, past = self.table, self._ledger.gateways, self._history.gateways
+        if not self._has_reports and len(senders):
+            self._record_first_reports(senders, now_s)
+        stale = senders[table.has_stale_report[senders]]
+        table.has_stale_report[senders] = False
         past.took_offers[senders] = gateways.takes_offers[senders]
         # Every gateway that takes offers answers the announcement, at about the time that the first one does.
         is_awaited = past.took_offers & ~gateways.takes_offers & (gateways.contact_at_s >= past.failed_at_s)
-        is_awaited &= (table.report_by_s == np.inf) & table.is_active
+        # While gateways are still reconnecting, the others are not overdue.
+        is_awaited &= ((table.report_by_s == np.inf) | (len(stale) > 0)) & table.is_active
         table.report_at_s[is_awaited] = table.report_by_s[is_awaited] = now_s
+        table.report_by_s[stale] = self._opened_at_s
+        table.backlog_end_at_s[senders] = -np.inf
+        table.backlog_end_at_s[stale] = now_s + self._recovery_s
         late = senders[table.report_by_s[senders].clip(self._opened_at_s) < now_s - self._recovery_s]
         table.retry_end_at_s[late] = now_s + min(now_s - self._opened_at_s, MAX_RETRY_DELAY_S) / 2
         table.reported_at_s[senders] = now_s
         table.report_at_s[senders], table.report_by_s[senders] = -np.inf, np.inf
+
+    def _record_first_reports(self, senders: Indexes, now_s: float) -> None:
+        table = self.table
+        self._has_reports = True
+        if now_s > self._opened_at_s and not np.isfinite(np.delete(table.reported_at_s, senders)).any():
+            table.has_stale_report[:] = self._history.gateways.took_offers & table.is_active
+        if table.has_stale_report.any():
+            self.restart_end_at_s = now_s + self._recovery_s
 
     def get_deferring_fraction(self) -> float:
         return self.compute_active_fraction(self.table.report_at_s > self.table.reported_at_s)
@@ -106,7 +127,8 @@ class Contacts:
         # A burst of scheduled reports takes several commits.
         due_at_s = table.report_at_s + self._recovery_s * (table.report_at_s > table.reported_at_s)
         silent_until_s[silent_until_s < due_at_s] = -np.inf
-        return np.maximum(np.maximum(table.reported_at_s, silent_until_s), self._opened_at_s)
+        heard_at_s = np.maximum(np.maximum(table.reported_at_s, silent_until_s), self._opened_at_s)
+        return np.where(now_s < table.backlog_end_at_s, self._opened_at_s, heard_at_s)
 
     def get_heard_time(self, now_s: float) -> float:
         """Return the time until which the check-ins of all gateways that are up are known."""

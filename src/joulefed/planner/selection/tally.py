@@ -155,6 +155,7 @@ class Tally:
     def has_unknown_peers(self, now_s: float) -> bool:
         """For a moment, a peer without a curve is assumed to have as many updates per sensor; then, none."""
         is_early = self.state.get_elapsed_time(now_s) < self.state.arrivals.first_arrival_s + UNKNOWN_PEER_S
+        is_early |= now_s < self.state.contacts.restart_end_at_s
         return is_early and sum(bool(peer.supply_curve) for peer in self.current_peers) < len(self.peers)
 
     def needs_every_check_in(self) -> bool:
