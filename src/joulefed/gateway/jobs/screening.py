@@ -48,7 +48,7 @@ def read_screened_windows(
     sensor_id = placement.sensor.sensor_id
     ranges_s = merge_windows(times_s, trainer.history_s)
     parts = []
-    if stored := store.read_days(sensor_id, ranges_s + np.array((-MARGIN_S, MARGIN_S))):
+    if stored := store.read_days(sensor_id, ranges_s + np.array((-MARGIN_S, MARGIN_S)), max_bytes):
         stored = store.select_channels(stored, trainer.channel_names)
         is_contained = find_self_contained_ranges(trainer, stored, ranges_s, MARGIN_S)
         screened = screen_readings(trainer, stored).readings

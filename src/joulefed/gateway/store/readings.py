@@ -229,8 +229,8 @@ class ReadingsStore:
         )
         return self._add_queued_rows(b"".join(contents), queued).select_range(after_s, until_s)
 
-    def read_days(self, sensor_id: str, ranges_s: Times) -> Readings | None:
-        """Return at least the rows of `ranges_s` (n, 2), in one query; None if they exceed its limits."""
+    def read_days(self, sensor_id: str, ranges_s: Times, max_bytes: float) -> Readings | None:
+        """Return at least the rows of `ranges_s` (n, 2), in one query; None if they are too many."""
         days = sorted(
             {day for first, last in (ranges_s // CHUNK_S).tolist() for day in range(first, last + 1)}
         )
@@ -238,8 +238,9 @@ class ReadingsStore:
             return None
         queued = self._get_queued(sensor_id)
         condition = f"day IN ({','.join('?' * len(days))})"
-        content = b"".join(self._read_chunks(sensor_id, condition, *days, max_bytes=_MAX_QUERY_BYTES))
-        if len(content) > _MAX_QUERY_BYTES:
+        max_bytes = min(max_bytes, _MAX_QUERY_BYTES)
+        content = b"".join(self._read_chunks(sensor_id, condition, *days, max_bytes=max_bytes))
+        if len(content) > max_bytes:
             return None
         return self._add_queued_rows(content, queued).select_range(-1, self.get_latest_time())
 
