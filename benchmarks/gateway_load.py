@@ -169,6 +169,8 @@ async def measure_gateway(options):
         deadline_s=options.period,
         policy=options.policy,
     )
+    *other_cores, gateway_core = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, other_cores or [gateway_core])
     async with AsyncExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         cluster = LocalCluster(directory, settings, replica_count=options.replicas, start_paused=True)
@@ -180,7 +182,7 @@ async def measure_gateway(options):
         uri = f"{'coap+tcp' if options.transport == 'tcp' else 'coap'}://127.0.0.1:{port}"
         sensor_configs = enroll_farm(config, uri, options)
         gateway = stack.enter_context(run_gateway(config))
-        gateway.cpu_affinity([max(os.sched_getaffinity(0))])
+        gateway.cpu_affinity([gateway_core])
         async with asyncio.timeout(START_TIMEOUT_S):
             while gateway.poll() is None and not (config.data_directory / "model.bin").exists():
                 await asyncio.sleep(0.1)
