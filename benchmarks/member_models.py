@@ -1,4 +1,4 @@
-"""Run the models of the start gate and of changes of members at sizes too large for the test suite."""
+"""Run the models of the start gate, the members and the groups at sizes too large for the test suite."""
 
 import argparse
 import json
@@ -9,6 +9,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
 
+from tests.supervisor import test_group_model
 from tests.supervisor.start_gate.gate_model import GateModel, LostWriteError
 from tests.supervisor.start_gate.growth_model import GrowthModel
 from tests.supervisor.start_gate.test_cluster_lives import run_schedules
@@ -21,8 +22,9 @@ def explore_gate() -> dict[str, int]:
 
 
 def run_seed(seed: int) -> str:
-    """Return the outcome of one schedule."""
+    """Return the outcome of one schedule of groups, and one of the voters."""
     try:
+        test_group_model.run_schedules([seed])
         return "isolated_start" if run_schedules([seed])["isolated start"] else "recovered"
     except AssertionError as error:
         print(f"seed {seed}: {error}", file=sys.stderr, flush=True)

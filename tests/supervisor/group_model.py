@@ -1,0 +1,308 @@
+"""A model of the blobs of a cluster with groups, for seeded random exploration: restarts, damage and moves.
+
+`start_gate/cluster_model.py` shows that the voters lose no committed write, so here the metadata is one
+linearizable store. The detail goes elsewhere: a commit, a start, a catch-up, a deletion and a step of a move
+each take several actions, between which anything may happen, and every process acts on an outdated list.
+The lists, the fences and the steps are the product's functions. Under half of each list's disks are damaged.
+"""
+
+import itertools
+import random
+from collections import Counter, deque
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from joulefed.deployment.placement import place_replicas
+from joulefed.errors import InputError
+from joulefed.protocol.membership import Membership, ReplicaAddress, is_majority
+from joulefed.storage import metadata
+from joulefed.supervisor.members import moves
+from joulefed.supervisor.members.steps import MemberReport
+from tests.supervisor.start_gate.gate_model import LostWriteError
+
+PARTITION_COUNT = 3
+MAX_MACHINE_COUNT = 9
+RETAINED_BLOB_COUNT = 30
+Blob = tuple[int, int]  # Its partition, and a number.
+Activity = Iterator[None]  # Each `yield` ends its turn.
+
+
+@dataclass(eq=False)
+class Machine:
+    name: str
+    membership: Membership  # The newest that its workers have seen.
+    blobs: set[Blob] = field(default_factory=set)
+    process: Activity | None = None
+    partitions: set[int] = field(default_factory=set)  # Their workers accept writes.
+    complete_partitions: set[int] = field(default_factory=set)  # Their workers have caught up.
+    copied_generation: int = -1
+    is_damaged: bool = False
+
+
+class Profile(NamedTuple):
+    """The longest delays in turns, and the probabilities of faults."""
+
+    write_delay: int = 1
+    swap_delay: int = 1
+    listing_delay: int = 1
+    deletion_delay: int = 1
+    watch_delay: int = 1
+    timeout_probability: float = 0.0  # Of a request to a machine.
+    round_end_probability: float = 1.0
+    failure_probability: float = 0.0  # In each turn, of a stop and of a damaged disk.
+    write_damage_probability: float = 0.0  # Of a disk right after a write.
+    report_damage_probability: float = 0.0  # Of a target's disk right after its report.
+
+
+# Each race needs one slow activity among fast ones, which uniform delays almost never give.
+PROFILES = [
+    Profile(8, 8, 8, 8, 8, 0.15, 0.2, 0.1, 0.02, 0.1),
+    Profile(write_delay=12, round_end_probability=0.02, write_damage_probability=0.1),
+    Profile(write_delay=40),
+    Profile(swap_delay=6, listing_delay=16, timeout_probability=0.15, report_damage_probability=0.5),
+    Profile(deletion_delay=40, watch_delay=20),
+]
+
+
+def create_address(name):
+    return ReplicaAddress(name, name, 1)
+
+
+class GroupModel:
+    def __init__(self, seed: int) -> None:
+        self.random = random.Random(seed)
+        self.numbers = itertools.count(1)
+        self.step_counts: Counter[str] = Counter()
+        addresses = [create_address(f"r{index}") for index in range(self.random.choice((3, 3, 6, 7)))]
+        self.lists = [place_replicas(addresses, PARTITION_COUNT)]  # By generation.
+        self.revisions: Counter[str] = Counter()
+        self.machines = {item.name: Machine(item.name, self.membership) for item in addresses}
+        self.committed: deque[Blob] = deque(maxlen=RETAINED_BLOB_COUNT)
+        self.old_disks: dict[str, set[Blob]] = {}
+        self.activities: list[Activity] = [*(self._commit_blobs() for _ in range(6)), self._take_steps()]
+        self.profile = PROFILES[seed % len(PROFILES)]
+        self._triggered_names: list[str] = []
+
+    @property
+    def membership(self) -> Membership:
+        return self.lists[-1]
+
+    def run_faults(self, turn_count: int) -> None:
+        """Raise LostWriteError if a committed blob loses its majority."""
+        faults = (self.stop, self.damage_disk, self.change_groups)
+        probabilities = (self.profile.failure_probability, self.profile.failure_probability, 0.3)
+        for _ in range(turn_count):
+            machines = self.run_turn()
+            for fault, probability in zip(faults, probabilities, strict=True):
+                if self.random.random() < probability:
+                    fault(self.random.choice(machines))
+
+    def run_schedule(self, turn_count: int) -> None:
+        """Also raise AssertionError unless the healed cluster finishes its moves without an operator."""
+        self.run_faults(turn_count)
+        self.profile = Profile()
+        for _ in range(3000):
+            machines, membership = self.run_turn(), self.membership
+            is_settled = not membership.moves and all(group.partitions for group in membership.groups)
+            if is_settled and all(item.copied_generation == membership.generation for item in machines):
+                return
+        raise AssertionError(f"no recovery: {self.membership}")
+
+    def run_turn(self) -> list[Machine]:
+        """Advance every activity once, in a random order. Return the members."""
+        machines = [self.machines[member.name] for member in self.membership.all_members]
+        for machine in machines:
+            machine.process = machine.process or self._run_workers(machine)
+        activities = [*self.activities, *(machine.process for machine in machines)]
+        self.random.shuffle(activities)
+        for activity in activities:
+            next(activity)
+        while self._triggered_names:
+            self.damage_disk(self.machines[self._triggered_names.pop()])
+        return machines
+
+    def stop(self, machine: Machine) -> None:
+        machine.process, machine.copied_generation = None, -1
+        machine.partitions, machine.complete_partitions = set(), set()
+        self.old_disks.setdefault(machine.name, set(machine.blobs))
+
+    def damage_disk(self, machine: Machine) -> None:
+        damaged_names = {machine.name, *(item.name for item in self.machines.values() if item.is_damaged)}
+        lists = [self.membership.owner_names, *(group.replica_names for group in self.membership.groups)]
+        if all(2 * len(damaged_names.intersection(names)) < len(names) for names in lists):
+            machine.blobs = self.old_disks.pop(machine.name, set())
+            machine.is_damaged = True
+            self.stop(machine)
+
+    def change_groups(self, machine: Machine) -> None:
+        """Act as the operator, who also interrupts the moves of an earlier command."""
+        membership, loads = self.membership, [1] * PARTITION_COUNT
+        if membership.moves and self.random.random() < 0.95:
+            return
+        addresses = [create_address(f"n{next(self.numbers)}") for _ in range(3)]
+        group_name = self.random.choice([group.name for group in membership.groups] or [""])
+        commands = {"drain": lambda: moves.drain_group(membership, group_name, loads)}
+        if len(membership.all_members) < MAX_MACHINE_COUNT:
+            commands["add"] = lambda: moves.add_group(membership, addresses, loads)
+            commands["replace"] = lambda: moves.replace_replica(membership, machine.name, addresses[0])
+        kind = self.random.choice(list(commands))
+        with suppress(InputError):
+            following = commands[kind]()
+            if following is not membership:
+                self.step_counts[kind] += 1
+                self._swap_list(following)
+
+    def check_blobs(self, membership: Membership | None = None) -> None:
+        """Each blob must be on a majority of its replicas, or would be but for the damaged disks."""
+        membership = membership or self.membership
+        lists = [membership.select_partition(index).storage_lists[0] for index in range(PARTITION_COUNT)]
+        for blob in self.committed:
+            machines = map(self.machines.get, lists[blob[0]])
+            holders = [item.name for item in machines if item.is_damaged or blob in item.blobs]
+            if not is_majority(holders, lists[blob[0]]):
+                raise LostWriteError(f"{blob} is only on {holders} in {membership}")
+
+    def list_step_keys(self, membership: Membership) -> list[str]:
+        return [metadata.MEMBERS_KEY, *metadata.list_target_epoch_keys(membership)]
+
+    def raise_epochs(self, machine: Machine) -> Activity:
+        """The list for the catch-up is read after the epochs have changed."""
+        keys = metadata.list_group_epoch_keys(self.membership, machine.name)
+        is_voter = self.membership.find_member(machine.name) is not None
+        yield
+        self.revisions.update([*keys, *[metadata.EPOCH_KEY] * is_voter])
+        machine.membership = self.membership
+
+    def _trigger_damage(self, name: str, probability: float) -> None:
+        if self.random.random() < probability:
+            self._triggered_names.append(name)
+
+    def _wait_turns(self, max_count: int) -> Activity:
+        if self.random.random() < 0.5:
+            yield from itertools.repeat(None, self.random.randint(0, max_count))
+
+    def _select_reachable(self, names) -> list[Machine]:
+        return [
+            self.machines[name]
+            for name in sorted(names)
+            if self.random.random() >= self.profile.timeout_probability
+        ]
+
+    def _select_revisions(self, keys) -> dict[str, int]:
+        return {key: self.revisions[key] for key in keys}
+
+    def _swap_list(self, membership: Membership) -> None:
+        self.lists.append(membership)
+        self.revisions.update([metadata.MEMBERS_KEY, metadata.EPOCH_KEY])
+        for member in membership.all_members:
+            self.machines.setdefault(member.name, Machine(member.name, membership))
+        self.check_blobs()
+
+    def _commit_blobs(self) -> Activity:
+        """Act as any owner, also a deposed one."""
+        while True:
+            yield
+            membership, blob = self.membership, (self.random.randrange(PARTITION_COUNT), next(self.numbers))
+            expected = self._select_revisions(metadata.list_epoch_keys(membership, blob[0]))
+            replicas, holders = membership.select_partition(blob[0]), set()
+            machines = self._select_reachable(frozenset.union(*replicas.storage_lists))
+            for machine in self.random.sample(machines, len(machines)):
+                if replicas.has_storage_majority(holders):
+                    break
+                yield from self._wait_turns(self.profile.write_delay)
+                if blob[0] in machine.partitions:
+                    machine.blobs.add(blob)
+                    holders.add(machine.name)
+                    self._trigger_damage(machine.name, self.profile.write_damage_probability)
+            yield from self._wait_turns(self.profile.swap_delay)
+            if replicas.has_storage_majority(holders) and expected == self._select_revisions(expected):
+                self.committed.append(blob)
+                self.step_counts["commit"] += 1
+                self.check_blobs()
+                if self.membership.moves:  # The next step may follow at once.
+                    self.check_blobs(
+                        moves.choose_next_step(self.membership, _get_reports(self.machines.values()), True)
+                    )
+
+    def _take_steps(self) -> Activity:
+        while True:
+            yield
+            membership = self.membership
+            expected = self._select_revisions(self.list_step_keys(membership))
+            machines = self._select_reachable(member.name for member in membership.all_members)
+            has_round_ended = self.random.random() < self.profile.round_end_probability
+            following = moves.choose_next_step(membership, _get_reports(machines), has_round_ended)
+            if following is not None:
+                for move in membership.moves[:1]:
+                    address = self.random.choice(membership.list_target_replicas(move))
+                    self._trigger_damage(address.name, self.profile.report_damage_probability)
+                yield from self._wait_turns(self.profile.swap_delay)
+                if expected == self._select_revisions(expected):
+                    self.step_counts[_describe_step(membership, following)] += 1
+                    self._swap_list(following)
+
+    def _run_workers(self, machine: Machine) -> Activity:
+        yield from self.raise_epochs(machine)
+        while True:
+            membership = machine.membership
+            partitions = set(membership.list_partitions(machine.name))
+            starting_partitions = sorted(partitions - machine.partitions)
+            machine.partitions |= partitions
+            for partition in starting_partitions:
+                yield from self._copy_blobs(machine, partition)
+                machine.complete_partitions.add(partition)
+            machine.is_damaged = False
+            for partition in sorted(machine.partitions):
+                old_list, new_list = membership.select_partition(partition).storage_lists
+                if partition not in partitions:
+                    yield from self._delete_partition(machine, partition)
+                elif old_list != new_list and machine.name in new_list:
+                    yield from self._copy_blobs(machine, partition)
+            machine.copied_generation = membership.generation
+            self.check_blobs()
+            while self.membership is membership:
+                yield
+            yield from self._wait_turns(self.profile.watch_delay)
+            first_generation = max(machine.membership.generation, membership.generation + 1)
+            machine.membership = self.random.choice(self.lists[first_generation:])
+
+    def _copy_blobs(self, machine: Machine, partition: int) -> Activity:
+        """Follow `Repairer`: wait until the listings show every blob, and copy those that need this disk."""
+        while True:
+            replicas = machine.membership.select_partition(partition)
+            old_list = replicas.storage_lists[0]
+            yield from self._wait_turns(self.profile.listing_delay)
+            peers = self._select_reachable(frozenset.union(*replicas.storage_lists) - {machine.name})
+            sources = [machine, *peers]
+            complete_names = {item.name for item in sources if partition in item.complete_partitions}
+            if old_list <= {item.name for item in sources} or not is_majority(
+                old_list - complete_names, old_list
+            ):
+                break
+            yield
+            machine.membership = self.membership
+        for blob in {item for peer in peers for item in peer.blobs if item[0] == partition} - machine.blobs:
+            holders = [peer.name for peer in peers if blob in peer.blobs]
+            if not replicas.has_storage_majority(holders):
+                machine.blobs.add(blob)
+
+    def _delete_partition(self, machine: Machine, partition: int) -> Activity:
+        if any(blob[0] == partition for blob in machine.blobs):
+            yield from self._wait_turns(self.profile.deletion_delay)
+            machine.blobs = {blob for blob in machine.blobs if blob[0] != partition}
+            self.step_counts["delete"] += 1
+            self.check_blobs()
+
+
+def _get_reports(machines) -> dict[str, MemberReport]:
+    return {machine.name: MemberReport(False, 0, machine.copied_generation) for machine in machines}
+
+
+def _describe_step(membership: Membership, following: Membership) -> str:
+    if not membership.moves:
+        return "remove"
+    if len(following.moves) < len(membership.moves):
+        return "finish"
+    return "copy" if following.moves[0].is_copying else "undo"

@@ -1,0 +1,70 @@
+"""The rules of groups and moves, under restarts, damaged disks and outdated lists."""
+
+from collections import Counter
+
+import pytest
+
+from joulefed.protocol.membership import Membership, is_majority
+from joulefed.storage import metadata
+from joulefed.supervisor.members import moves, steps
+from tests.supervisor.group_model import GroupModel
+from tests.supervisor.start_gate.gate_model import LostWriteError
+
+TURN_COUNT = 300
+
+
+def run_schedules(seeds):
+    step_counts = Counter()
+    for seed in seeds:
+        model = GroupModel(seed)
+        model.run_schedule(TURN_COUNT)
+        step_counts += model.step_counts
+    return step_counts
+
+
+def test_no_schedule_loses_a_blob_or_leaves_a_move_unfinished():
+    kinds = {"commit", "add", "drain", "replace", "copy", "undo", "finish", "delete", "remove"}
+    assert run_schedules(range(20)).keys() == kinds
+
+
+list_epoch_keys = metadata.list_epoch_keys
+
+
+def omit_the_member_list(membership, partition):
+    return [key for key in list_epoch_keys(membership, partition) if key != metadata.MEMBERS_KEY]
+
+
+def omit_the_epoch_of_the_target(membership, partition):
+    return [metadata.MEMBERS_KEY, metadata.get_epoch_key(membership.find_group(partition))]
+
+
+def wait_for_a_majority(names, reports, generation):
+    return is_majority(steps.select_copied(reports, generation), names)
+
+
+def accept_reports_of_any_generation(names, reports, _):
+    return names <= steps.select_copied(reports, 0)
+
+
+def store_on_the_source_only(membership, names):
+    return is_majority(names, membership.storage_lists[0])
+
+
+PLANTED_BUGS = {
+    "start_raises_no_group_epoch": (metadata, "list_group_epoch_keys", lambda *_: []),
+    "commit_compares_the_voters_epoch": (metadata, "list_epoch_keys", lambda *_: [metadata.EPOCH_KEY]),
+    "commit_omits_the_member_list": (metadata, "list_epoch_keys", omit_the_member_list),
+    "commit_omits_the_epoch_of_the_target": (metadata, "list_epoch_keys", omit_the_epoch_of_the_target),
+    "commit_stores_on_the_source_only": (Membership, "has_storage_majority", store_on_the_source_only),
+    "step_omits_the_epoch_of_the_target": (GroupModel, "list_step_keys", lambda *_: [metadata.MEMBERS_KEY]),
+    "step_waits_for_a_majority": (moves, "_have_all_copied", wait_for_a_majority),
+    "step_accepts_outdated_reports": (moves, "_have_all_copied", accept_reports_of_any_generation),
+}
+
+
+@pytest.mark.parametrize("name", PLANTED_BUGS)
+def test_schedules_find_the_blob_that_a_planted_bug_loses(monkeypatch, name):
+    monkeypatch.setattr(*PLANTED_BUGS[name])
+    with pytest.raises(LostWriteError):
+        for seed in range(300):
+            GroupModel(seed).run_faults(TURN_COUNT)
