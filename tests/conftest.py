@@ -23,6 +23,7 @@ LONG_FILES = [
     "tests/end_to_end/test_rounds.py",
     "tests/deployment/test_repeated_restores.py",
     "tests/dashboard/test_dashboard.py",
+    "tests/end_to_end/test_groups.py",
     "tests/end_to_end/test_lifecycle.py",
     "tests/deployment/test_outdated_pilot.py",
     "tests/supervisor/etcd/test_etcd_admin.py",

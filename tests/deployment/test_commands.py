@@ -70,7 +70,7 @@ def test_init_sizes_the_cluster_and_keeps_keys_private(deployment):
 @pytest.mark.parametrize(
     ("options", "cause"),
     [
-        ("--replica a --replica b", "1, 3, 5 or 7 replicas, not 2"),
+        ("--replica a --replica b", "1, 3, or 5 to 30 replicas, not 2"),
         ("--replica a --replica a:7403 --replica b", "ports 7400 to 7403"),
         ("--replica x=a --replica x=b --replica c", "name 'x'"),
         ("--replica ../x=a", "letters, digits"),

@@ -1,17 +1,24 @@
 """The groups, voters and partitions of a new cluster."""
 
+import json
 import random
 from collections import Counter
 from itertools import combinations
+from pathlib import Path
 
 import msgspec
 import pytest
 
+from joulefed.config import ReplicaConfig, load_config
+from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.placement import place_replicas
 from joulefed.deployment.specification import choose_partition_count
 from joulefed.errors import InputError
-from joulefed.protocol.codec import rank_replicas, select_farm_members
+from joulefed.gateway.config import GatewayConfig
+from joulefed.membership_cache import MembershipCache
+from joulefed.protocol.codec import compute_partition, rank_replicas, select_farm_members
 from joulefed.protocol.membership import Group, ReplicaAddress, check_groups, is_majority
+from tests.support.in_process_cli import run_for_json
 
 
 def place_in_zones(zone_names, partition_count=None):
@@ -98,3 +105,24 @@ def test_groups_that_share_a_partition_or_disagree_on_an_address_are_refused():
         check_groups([Group("a", (first,), (1,)), Group("b", (first,), (1,))], [first], 2)
     with pytest.raises(ValueError, match="two replicas have the name 'r'"):
         check_groups([Group("a", (second,), (1,))], [first], 2)
+
+
+def test_init_gives_each_bundle_the_replicas_that_it_needs(tmp_path):
+    replicas = [f"--replica=127.0.0.1:{100 * (index + 1)}@{'abc'[index % 3]}" for index in range(12)]
+    result = run_for_json("cluster", "init", tmp_path, "--sensors=4", "--parameter-count=1024", *replicas)
+    assert (result["partition_count"], len(result["replicas"]), len(result["voters"])) == (24, 12, 5)
+    assert result["groups"]["group-2"] == ["replica-4", "replica-5", "replica-6"]
+    deployment = Deployment(tmp_path)
+    membership = deployment.specification.membership
+    for path in result["replicas"].values():
+        assert load_config(Path(path), ReplicaConfig).seed_membership == membership
+
+    (bundle,) = deployment.enroll_gateways([{"farm_id": "hillside", "gateway_id": "barn"}])
+    config = load_config(bundle.config, GatewayConfig)
+    assert "groups" not in bundle.config.read_text()  # Release 0.4.0 refuses an unknown key.
+    assert config.replicas == membership.find_group(compute_partition("hillside", 24)).replicas
+    assert MembershipCache(config).membership == select_farm_members(membership, "hillside")
+    prometheus = json.loads(
+        deployment.get_client_config_path("prometheus").with_name("prometheus.yml").read_text()
+    )
+    assert len(prometheus["scrape_configs"][0]["static_configs"]) == 3 * 23 + 5

@@ -31,7 +31,14 @@ from joulefed.planner.ledger.batteries import LOW_CHARGE
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.types import Floats, Indexes, Mask, Records
-from joulefed.protocol.operator import FarmRound, GatewayRound, RoundExplanation, RoundLimit, RoundSummary
+from joulefed.protocol.operator import (
+    AbandonReason,
+    FarmRound,
+    GatewayRound,
+    RoundExplanation,
+    RoundLimit,
+    RoundSummary,
+)
 from joulefed.protocol.ordering import compute_natural_key
 from joulefed.protocol.outcomes import DecisionReason, Mode
 from joulefed.protocol.sensor_energy import DAY_S
@@ -292,6 +299,9 @@ def explain_facts(
         ending = f", because {clauses or default}{_describe_ambiguity(facts, *causes[0]) if causes else ''}"
     else:
         ending = f", although {clauses}" if clauses else ", and no farm held it back"
+    if summary.abandon_reason is AbandonReason.UPDATES_UNAVAILABLE:
+        ending = ", because no replica with some of those updates answered until the deadline"
+        causes = [(RoundLimit.COORDINATOR, Counter())]
     limit, farm_counts = causes[0] if causes else (None, Counter())
     farms.sort(
         key=lambda farm: (-farm_counts[farm.farm_id], -farm.limited_count, compute_natural_key(farm.farm_id))

@@ -196,6 +196,7 @@ class AbandonReason(StrEnum):
     NO_CHECK_INS = "no_check_ins"
     TOO_FEW_ELIGIBLE = "too_few_eligible"  # Fewer jobs than the quorum could be assigned.
     TOO_MANY_LOST = "too_many_lost"  # Enough jobs were assigned, but too few updates arrived in time.
+    UPDATES_UNAVAILABLE = "updates_unavailable"  # It had its quorum, but a group with updates was lost.
 
 
 class Stall(Result, frozen=True, kw_only=True):

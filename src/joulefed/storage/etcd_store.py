@@ -285,8 +285,10 @@ class EtcdStore:
             return []
         addresses = [address for item in memberships for address in item.addresses]
         are_slow = {item.etcd_client_url: bool(self._slow_states.get(item.name)) for item in addresses}
+        urls = list(are_slow)
+        start = urls.index(url) + 1 if url in urls else 0  # So that each member is the witness of one other.
         return sorted(
-            (item for item in are_slow if item != url),
+            (item for item in urls[start:] + urls[:start] if item != url),
             key=lambda item: (are_slow[item], -self._witness_priorities.get(item, 0)),
         )
 

@@ -1,6 +1,7 @@
 """A leader and owners in one process, with requests that pass through their encodings."""
 
 import asyncio
+import math
 from collections import Counter
 from functools import partial
 from types import SimpleNamespace
@@ -13,13 +14,15 @@ from msgspec.structs import replace
 from joulefed.coordinator.log.formats import AcceptedBatch, Segment
 from joulefed.coordinator.log.records import Head, encode_stored, get_head_key
 from joulefed.coordinator.log.summing import RoundSummer
-from joulefed.coordinator.worker import sums
+from joulefed.coordinator.worker import sums, sums_collector
 from joulefed.coordinator.worker.sums import SumsService
 from joulefed.coordinator.worker.sums_collector import SumsCollector
 from joulefed.coordinator.worker.views import ViewTracker
+from joulefed.deployment.placement import place_replicas
 from joulefed.errors import UnavailableError
 from joulefed.learning.aggregation import Update, build_batch
 from joulefed.protocol.endpoints import PARTITION_CORRECTION, PARTITION_SHARES, PARTITION_SUMS
+from joulefed.protocol.membership import ReplicaAddress
 from joulefed.protocol.messages import Receipt
 from joulefed.protocol.settings import ModelLayout
 from joulefed.storage.blobs import compute_digest
@@ -218,3 +221,33 @@ async def test_summing_resumes_after_a_failed_read_and_adds_no_batch_twice(clust
 
     assert await summer.wait_until_summed()
     assert (summer.get_total(0).weights == FARM_COUNT).all()
+
+
+async def test_lost_group_is_waited_for_until_the_deadline_and_never_left_out(cluster, monkeypatch):
+    now_s = 0.0
+    lost_until_s = math.inf
+
+    async def fail_while_lost(*_):
+        nonlocal now_s
+        now_s += 1.0
+        if now_s < lost_until_s:
+            raise UnavailableError("no replica answers")
+
+    async def read_blob(ref):
+        await fail_while_lost()
+        return cluster.blobs[ref]
+
+    monkeypatch.setattr(sums_collector, "GROUP_RETRY_INTERVAL_S", 0.0)
+    monkeypatch.setattr(cluster.tracker.clock, "get_time", lambda: now_s)
+    cluster.intercept_request = fail_while_lost
+    replicas = [ReplicaAddress(name, name, 1) for name in "abcdef"]
+    view = replace(cluster.tracker.view, membership=place_replicas(replicas, PARTITION_COUNT))
+    collector = SumsCollector(cluster.tracker, cluster.services["a", 0], read_blob, 0)
+    segments = [refs[-1] for refs in cluster.segments]
+
+    assert await collector.collect_until_deadline(view, segments, 72) is None
+    assert now_s >= view.round.settings.deadline_s
+
+    lost_until_s = now_s + sums_collector.MIN_GROUP_TIMEOUT_S / 2  # A new leader starts after the deadline.
+    total = await collector.collect_until_deadline(view, segments, 72)
+    np.testing.assert_allclose(total.weights, 71 * 1.5)

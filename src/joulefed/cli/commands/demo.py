@@ -10,9 +10,10 @@ from msgspec.structs import asdict
 
 from joulefed.cli.fleet_options import ScenarioArgument
 from joulefed.cli.output import JsonOption, print_json, print_table
+from joulefed.deployment.placement import MIN_GROUPED_REPLICA_COUNT
 from joulefed.deployment.specification import choose_partition_count
 from joulefed.errors import InputError, JoulefedError
-from joulefed.protocol.membership import MAX_PARTITION_COUNT, MAX_PORT
+from joulefed.protocol.membership import MAX_MACHINE_COUNT, MAX_PARTITION_COUNT, MAX_PORT
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.runtime.limits import count_cores
 from joulefed.simulation.processes import sizing
@@ -27,7 +28,9 @@ REPORTED_OPTIONS = ("replica_count", "partition_count", "process_count", "time_s
 def run_command(
     scenario_name: ScenarioArgument = "demo",
     rounds: Annotated[int | None, typer.Option(help="Overrides round_count.")] = None,
-    replicas: Annotated[int | None, typer.Option(help="1 or 3. Default: 3 if etcd is on PATH.")] = None,
+    replicas: Annotated[
+        int | None, typer.Option(help="1, 3, or 6 to 30 in groups. Default: 3 if etcd is on PATH.")
+    ] = None,
     processes: Annotated[
         int | None, typer.Option(help="Processes that host the devices. Default: up to two per core.")
     ] = None,
@@ -50,8 +53,10 @@ def run_command(
     scenario = load_scenario(scenario_name, seed=seed, round_count=rounds)
     if policy not in (None, PolicyName.INCREMENTAL, PolicyName.BATCH):
         raise InputError(f"--policy={policy} runs only in `joulefed simulate`")
-    if replicas not in (None, 1, 3):
-        raise InputError(f"--replicas={replicas} must be 1 or 3")
+    if replicas not in (None, 1, 3, *range(MIN_GROUPED_REPLICA_COUNT, MAX_MACHINE_COUNT + 1)):
+        raise InputError(
+            f"--replicas={replicas} must be 1, 3, or {MIN_GROUPED_REPLICA_COUNT} to {MAX_MACHINE_COUNT}"
+        )
     if partitions is not None and not 1 <= partitions <= MAX_PARTITION_COUNT:
         raise InputError(f"--partitions={partitions} must be between 1 and {MAX_PARTITION_COUNT}")
     if not 0 <= dashboard_port <= MAX_PORT:
@@ -59,7 +64,7 @@ def run_command(
     core_count = count_cores()
     options = DemoOptions(
         replica_count=replicas or _choose_replica_count(),
-        partition_count=partitions or choose_partition_count(scenario.sensor_count),
+        partition_count=partitions or choose_partition_count(scenario.sensor_count, replicas or 3),
         process_count=sizing.choose_process_count(scenario, core_count) if processes is None else processes,
         time_scale=sizing.choose_time_scale(scenario, core_count) if time_scale is None else time_scale,
         policy=scenario.build_round_settings(policy).policy,

@@ -1,6 +1,6 @@
 """The summary of an ended round, with the outcome of each model. No I/O."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import asdict, replace
 
@@ -13,10 +13,15 @@ from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.training import VersionScore
 
 
-def summarize_round(view: View, now_s: float) -> RoundSummary:
-    """Return the outcome of the closed round in `view`, whose set of updates is frozen."""
+def summarize_round(view: View, now_s: float, unreadable_ids: Collection[int] = ()) -> RoundSummary:
+    """Return the outcome of the closed round in `view`, whose set of updates is frozen.
+
+    The models of `unreadable_ids` have updates that no reachable replica stores.
+    """
     entry = view.round
-    outcomes = [_decide_outcome(view, state) for state in entry.models.values()]
+    outcomes = [
+        _decide_outcome(view, state, state.model_id in unreadable_ids) for state in entry.models.values()
+    ]
     due_outcomes = [outcome for outcome in outcomes if outcome.phase is not None]
     is_published = any(outcome.phase is RoundPhase.PUBLISHED for outcome in due_outcomes)
     delay_s = now_s - entry.opened_at_s
@@ -84,13 +89,16 @@ def add_scores(summary: RoundSummary, scores: Mapping[tuple[int, int], VersionSc
     return replace(summary, validation=outcomes[DEFAULT_MODEL_ID].validation, models=models)
 
 
-def _decide_outcome(view: View, state: ModelState) -> ModelOutcome:
+def _decide_outcome(view: View, state: ModelState, is_unreadable: bool) -> ModelOutcome:
     name = view.control.models[state.model_id].name
     outcome = ModelOutcome(model_id=state.model_id, name=name, version=state.version)
     if not state.is_due:
         return outcome
     counts = view.sum_counts(state.model_id)
-    is_published = has_quorum(view, state.model_id)
+    is_published = has_quorum(view, state.model_id) and not is_unreadable
+    reason = (
+        AbandonReason.UPDATES_UNAVAILABLE if is_unreadable else _find_abandon_reason(counts, state.quorum)
+    )
     return replace(
         outcome,
         phase=RoundPhase.PUBLISHED if is_published else RoundPhase.ABANDONED,
@@ -100,7 +108,7 @@ def _decide_outcome(view: View, state: ModelState) -> ModelOutcome:
         assigned_count=counts.assigned_count,
         offload_count=counts.offload_count,
         update_count=counts.update_count,
-        abandon_reason=None if is_published else _find_abandon_reason(counts, state.quorum),
+        abandon_reason=None if is_published else reason,
     )
 
 

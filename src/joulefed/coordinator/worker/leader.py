@@ -115,8 +115,10 @@ class Leader:
         complete = [
             state for state in view.round.due_models.values() if rounds.has_quorum(view, state.model_id)
         ]
-        published = await gather_or_cancel(*(self._store_version(view, state) for state in complete))
-        summary = summarize_round(view, self._tracker.clock.get_time())
+        results = await gather_or_cancel(*(self._store_version(view, state) for state in complete))
+        published = [state for state in results if state is not None]
+        unreadable_ids = {state.model_id for state in complete} - {state.model_id for state in published}
+        summary = summarize_round(view, self._tracker.clock.get_time(), unreadable_ids)
         summary = msgspec.structs.replace(
             summary, stalls=list_stalls(view, self._tracker.clock.time_scale), quality=self._monitor.quality
         )
@@ -124,8 +126,9 @@ class Leader:
         if await self._publisher.commit_outcome(view, entry, summary, view.get_update_segments()):
             logger.info("round_ended", **msgspec.to_builtins(summary))
 
-    async def _store_version(self, view: View, state: ModelState) -> ModelState:
+    async def _store_version(self, view: View, state: ModelState) -> ModelState | None:
+        """Return None if the model must be abandoned."""
         collector = SumsCollector(self._tracker, self._sums, self._read_blob, state.model_id)
         segments = view.get_update_segments(state.model_id)
-        total = await collector.collect_sums(segments, rounds.count_farms(view))
-        return await self._publisher.store_successor(view, state, total)
+        total = await collector.collect_until_deadline(view, segments, rounds.count_farms(view))
+        return None if total is None else await self._publisher.store_successor(view, state, total)

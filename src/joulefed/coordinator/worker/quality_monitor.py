@@ -17,6 +17,7 @@ from joulefed.protocol.training import ValidationFigures
 from joulefed.runtime.timeouts import wait_for_event
 
 RETRY_INTERVAL_S = 2.0  # Real seconds.
+MAX_FAILURE_COUNT = 3  # In a row. A failover causes no more.
 COLLECTION_LEAD_S = 5.0  # Before the announcement, whose swap records the scores.
 COLLECTIONS_PER_SUSPENDED_PERIOD = 4
 
@@ -27,6 +28,7 @@ class QualityMonitor:
         self.quality: Quality | None = None
         self.validations: dict[int, ValidationFigures] = {}  # By model id.
         self._has_new_figures = asyncio.Event()
+        self._failure_count = 0
         self._tracker = tracker
         self._fetch_figures = fetch_figures
 
@@ -36,7 +38,7 @@ class QualityMonitor:
             view = self._tracker.view
             started_at_s = self._tracker.clock.get_time()
             try:
-                parts = [await self._fetch_figures(partition) for partition in range(len(view.heads))]
+                parts = await self._fetch_parts(view)
             except UnavailableError:
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
@@ -49,6 +51,25 @@ class QualityMonitor:
             }
             self._has_new_figures.set()
             await self._wait_until_due(view.round.round_id, started_at_s)
+
+    async def _fetch_parts(self, view: View) -> list[bytes]:
+        """Leave out a group whose owners keep failing, or it would stop the validation of all other farms."""
+        parts = []
+        lost_groups = set()
+        for partition in range(len(view.heads)):
+            group = view.membership.find_group(partition) if view.membership else None
+            if group in lost_groups:
+                continue
+            try:
+                parts.append(await self._fetch_figures(partition))
+            except UnavailableError:
+                self._failure_count += 1
+                if group is None or self._failure_count <= MAX_FAILURE_COUNT:
+                    raise
+                lost_groups.add(group)
+        if not lost_groups:
+            self._failure_count = 0
+        return parts
 
     async def wait_for_figures(self) -> None:
         """Return once there are figures that arrived after the last call returned."""

@@ -20,7 +20,7 @@ import numpy as np
 import structlog
 
 from joulefed.coordinator.log.formats import BlobReader
-from joulefed.coordinator.log.records import get_head_key
+from joulefed.coordinator.log.records import View, get_head_key
 from joulefed.coordinator.log.summing import RoundSummer, read_correction
 from joulefed.coordinator.worker.sums import SumsService, merge_accumulators
 from joulefed.coordinator.worker.views import ViewTracker
@@ -36,6 +36,8 @@ from joulefed.storage.refs import BlobRef
 MAX_CHILD_COUNT = 3  # Per node, of machines and of processes. Their replies share its link and its core.
 MAX_QUERY_SCALE_COUNT = 20_000  # More might exceed the size limit of a JSON request.
 RETRY_INTERVAL_S = 0.1
+GROUP_RETRY_INTERVAL_S = 1.0
+MIN_GROUP_TIMEOUT_S = 60.0  # On the cluster clock. After a power cut, the voters may be back before a group.
 
 logger = structlog.get_logger()
 
@@ -78,6 +80,28 @@ class SumsCollector:
         self._read_blob = read_blob
         self._model_id = model_id
         self._layout = service.get_layout(model_id)
+
+    async def collect_until_deadline(
+        self, view: View, update_segments: Sequence[BlobRef], farm_count: int
+    ) -> Accumulator | None:
+        """Like `collect_sums`, but return None if a group's updates are unreadable up to the deadline.
+
+        Without groups, the leader's own majority has every update, so a failure is the leader's.
+        """
+        if view.membership is None or not view.membership.groups:
+            return await self.collect_sums(update_segments, farm_count)
+        clock = self._tracker.clock
+        deadline_s = view.round.opened_at_s + view.round.settings.deadline_s
+        deadline_s = max(deadline_s, clock.get_time() + MIN_GROUP_TIMEOUT_S)
+        while True:
+            is_last_attempt = clock.get_time() >= deadline_s
+            try:
+                return await self.collect_sums(update_segments, farm_count)
+            except UnavailableError as error:
+                logger.warning("updates_unavailable", cause=str(error))
+                if is_last_attempt:
+                    return None
+            await asyncio.sleep(GROUP_RETRY_INTERVAL_S)
 
     async def collect_sums(self, update_segments: Sequence[BlobRef], farm_count: int) -> Accumulator:
         """Return the round's sums, in which no farm exceeds its share of a block's weight."""

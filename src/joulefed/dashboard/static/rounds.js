@@ -9,6 +9,7 @@ const ABANDON_CAUSES = {
   no_check_ins: "no sensor checked in",
   too_few_eligible: "too few sensors could train",
   too_many_lost: "too many jobs were lost",
+  updates_unavailable: "a group with its updates was lost",
 };
 
 function createProgress(label, value, maximum, formatValue) {

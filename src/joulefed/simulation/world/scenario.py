@@ -18,7 +18,7 @@ from joulefed.protocol.settings import (
     Settings,
 )
 
-MAX_SENSOR_COUNT = 4_000_000
+MAX_SENSOR_COUNT = 16_000_000
 MAX_LINK_COUNT = 16_000_000
 MAX_GATEWAY_COUNT = 200_000
 MAX_ROUND_COUNT = 1_000_000
