@@ -133,11 +133,12 @@ def cut_power(scenario):
 def test_queued_handshake_of_a_large_fleet_starts_no_other(reconnection_s):
     scenario = Scenario(reconnection_s=reconnection_s).connect()
     cut_power(scenario)
-    assert scenario.router.get_read_delay() == reconnection_s
+    assert scenario.router.get_reconnection_delay(is_read=True) == reconnection_s
+    assert scenario.router.get_reconnection_delay(is_read=False) == reconnection_s / 5
     scenario.handshake_s = 2.5
     scenario.send_request()
     assert (scenario.advance_time(2.6) == [(Probe, "b")]) == (reconnection_s > 0)
-    assert scenario.router.get_read_delay() == 0
+    assert scenario.router.get_reconnection_delay(is_read=True) == 0
 
 
 @pytest.mark.parametrize("is_read", [False, True])

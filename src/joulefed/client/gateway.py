@@ -139,12 +139,13 @@ class GatewayClient(AsyncClosable, StreamObserver):
         # After the wait, the cluster may be back, and all gateways would ask it.
         if time.monotonic() > self._list_request_due_s:
             self._request_member_list()
-        read_delay_s = self._router.get_read_delay() if isinstance(request, _READ_TYPES) else 0.0
+        is_read = isinstance(request, _READ_TYPES)
+        delay_s = self._router.get_reconnection_delay(is_read)
         with suppress(TimeoutError):
             async with asyncio.timeout(None) as interruption:
                 self._reconnection_waits.add(interruption)
                 try:
-                    await backoff.wait_after_failure(max(read_delay_s, MIN_BACKOFF_S), read_delay_s > 0)
+                    await backoff.wait_after_failure(max(delay_s, MIN_BACKOFF_S), is_read and delay_s > 0)
                 finally:
                     self._reconnection_waits.discard(interruption)
 

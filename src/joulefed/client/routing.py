@@ -27,6 +27,7 @@ OWNER_CHECK_DELAY_S = 4.0  # From hearing of a working owner to probing it.
 INITIAL_EXTRA_STREAM_DELAY_S = 2.0  # Until the first notice.
 # Multiples of `OwnerNotice.reconnection_s`.
 EXTRA_STREAM_FACTOR = 2.0  # Before a failover's handshake, unless a write is overdue on an open stream.
+WRITE_RETRY_FACTOR = 0.2
 FIRST_BACKUP_FACTOR = 4.0  # Before the backup stream of a gateway that has just started.
 HANDSHAKE_BYTES = 1000  # At least this much is sent in each direction.
 
@@ -157,10 +158,12 @@ class Router:
         if replica == self.primary:
             self._set_primary(min(self._ranking, key=self._get_preference), now_s)
 
-    def get_read_delay(self) -> float:
-        """Return the mean time for which a failed read waits, so that the writers' handshakes come first."""
+    def get_reconnection_delay(self, is_read: bool) -> float:
+        """Return the least mean time between two attempts, so that the writers' handshakes come first."""
         primary = self._streams.get(self.primary)
-        return 0.0 if primary and primary.notice else self.reconnection_s
+        if primary and primary.notice:
+            return 0.0
+        return self.reconnection_s * (1.0 if is_read else WRITE_RETRY_FACTOR)
 
     def prefer_owner(self, now_s: float) -> bool:
         """If all replicas have failed, make the last owner the primary. Return whether that is a change."""

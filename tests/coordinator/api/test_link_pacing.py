@@ -65,7 +65,7 @@ async def test_newest_step_precedes_earlier_copies(link):
     assert link.started[-1] == "copy"
 
 
-async def test_transfers_to_many_gateways_keep_to_the_rate(monkeypatch):
+async def test_transfers_to_many_gateways_keep_to_the_rate_and_skip_closed_streams(monkeypatch):
     clock = SimpleNamespace(monotonic=lambda: time_s)
     monkeypatch.setattr(link_pacing, "time", clock)
     pacer, started, time_s = LinkPacer(), [], 1.0
@@ -73,8 +73,10 @@ async def test_transfers_to_many_gateways_keep_to_the_rate(monkeypatch):
     pacer.streams.update(streams)
     following = asyncio.create_task(pacer.follow_link(list, lambda: 1000.0))
     await asyncio.sleep(0)
+    pacer.add_transfer("a", ModelTransfer(partial(started.append, "closed"), bool, 1e6, True, lambda: True))
     for index in range(30):
         pacer.add_transfer("a", ModelTransfer(partial(started.append, index), bool, 1000.0))
+    await wait_until(lambda: started)
     assert started == [0]
     time_s = 2.0
     await wait_until(lambda: len(started) > 1)

@@ -55,6 +55,7 @@ class ModelTransfer(NamedTuple):
     is_queued: Callable[[], bool]
     size_bytes: float = 0.0
     is_urgent: bool = True  # Whether a round waits for it: the newest step, or the base of its jobs.
+    is_cancelled: Callable[[], bool] = bool  # Its stream has closed, so it takes no time on the link.
 
 
 class LinkPacer:
@@ -139,6 +140,8 @@ class LinkPacer:
                 self._is_rate_limited = True
                 return
             transfer = self._take_transfer()
+            if transfer.is_cancelled():
+                continue
             duration_s = transfer.size_bytes / self._get_rate()
             self._next_start_s = max(self._next_start_s, now_s - MAX_BURST_S) + duration_s
             self._queued.append((now_s + MAX_QUEUED_S, transfer))

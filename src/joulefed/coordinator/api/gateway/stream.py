@@ -102,9 +102,14 @@ class GatewayStream(FrameProtocol):
             self._count_unsent_reply()
             start_sending = partial(self._send_model, request_id, reply)
             is_queued = partial(has_queued_packets, self._socket)
-            self._add_transfer(
-                ModelTransfer(start_sending, is_queued, reply.estimated_bytes, reply.is_urgent)
+            transfer = ModelTransfer(
+                start_sending,
+                is_queued,
+                reply.estimated_bytes,
+                reply.is_urgent,
+                lambda: self.transport is None,
             )
+            self._add_transfer(transfer)
         else:
             message = encode_message(reply)
             if may_compress and len(message) >= MIN_COMPRESSED_BYTES:
@@ -125,8 +130,7 @@ class GatewayStream(FrameProtocol):
             self.abort_connection()
 
     def _send_model(self, request_id: int, reply: ModelReply) -> None:
-        if self.transport is not None:
-            self._send_chunks(reply.encode_chunks(FRAME_HEADER.pack(request_id, reply.size_bytes)))
+        self._send_chunks(reply.encode_chunks(FRAME_HEADER.pack(request_id, reply.size_bytes)))
 
     def _send_chunks(self, chunks: Iterator[bytes | memoryview]) -> None:
         self._unsent_replies.append(chunks)
