@@ -8,7 +8,15 @@ from joulefed.planner.ledger.checkpoint import decode_ledger, encode_ledger
 from joulefed.planner.ledger.guard import BudgetViolationError, check_plan
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.ledger.tables import JobPhase
-from joulefed.planner.types import DECISION_DTYPE, HAND_OVER_DTYPE, OFFER_DTYPE, Plan, Reports, RoundSpec
+from joulefed.planner.types import (
+    DECISION_DTYPE,
+    HAND_OVER_DTYPE,
+    OFFER_DTYPE,
+    ModelQuota,
+    Plan,
+    Reports,
+    RoundSpec,
+)
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.settings import RoundSettings
 from tests.support.planner_fleet import build_gateways, build_records, build_reports, build_sensors
@@ -175,3 +183,18 @@ def test_checkpoint_keeps_offers_releasable(ledger):
     assert encode_ledger(loaded) == encode_ledger(ledger)
     send_report(loaded, releases=[0])
     assert get_usage(loaded) == (0.0, [0, 0])
+
+
+def test_update_may_be_for_any_offered_model_until_the_hand_over(ledger):
+    models = (ModelQuota(0, 1), ModelQuota(1, 1))
+    ledger.open_round(RoundSpec(2, 0.0, 2, RoundSettings(quorum=1), None, models))
+    send_report(ledger, 0)
+    commit_offer(ledger, model=1)
+    commit_offer(ledger, mode=Mode.LOCAL, estimated_j=3.0, limit_j=3.0)
+    indexes, sensors = np.arange(3), np.zeros(3, np.int64)
+    assert ledger.find_jobs_at(sensors, sensors, indexes).tolist() == [True, True, False]
+    with ledger.trial():
+        ledger.record_updates(SENSOR, 1.0, model_indexes=np.array([1]))
+        assert ledger.get_jobs(SENSOR)[["mode", "model"]].tolist() == [(Mode.OFFLOAD, 1)]
+    send_report(ledger, 0, hand_over_j=0.5)
+    assert ledger.find_jobs_at(sensors, sensors, indexes).tolist() == [True, False, False]

@@ -452,7 +452,9 @@ class Ledger:
         `model_indexes` is by sensor.
         """
         if model_indexes is not None:
-            self.jobs.write_rows(sensors, model=model_indexes)
+            # The update of a replaced offer can overtake its hand-over. Only model 0 has local jobs.
+            modes = np.where(model_indexes, _OFFLOAD, self.jobs.mode[sensors])
+            self.jobs.write_rows(sensors, model=model_indexes, mode=modes)
         senders = self.jobs.gateway[sensors] if gateways is None else gateways
         self.gateways.write_rows(senders, contact_at_s=now_s)
         self.accepted_count += self._end_jobs(sensors, JobPhase.ACCEPTED, now_s)
