@@ -73,6 +73,7 @@ async def run_workers(
         workers = [Worker(config, partition, tracker, blobs[partition], session) for partition in partitions]
         for worker in workers:
             worker.process_workers.update(zip(partitions, workers, strict=True))
+            worker.has_fetch_backlog = lambda: pacer.has_backlog
         mark_writers = [HighWaterWriter(config)] if 0 in partitions else []
         for writer in mark_writers:  # Before a client can see the number of a restored round.
             await writer.store_mark(tracker.view)
@@ -86,7 +87,7 @@ async def run_workers(
             ),
             members.follow_changes(blobs.values(), _report_copied_generation),
             HeartbeatSender(config, tracker, workers).send_heartbeats(),
-            *(_run_worker(worker, servers[worker.index], pacer) for worker in workers),
+            *(_run_worker(worker, servers[worker.index]) for worker in workers),
         )
 
 
@@ -98,14 +99,14 @@ def _list_peers(membership: Membership, own_name: str, partition: int) -> list[t
     return [(address.host, address.get_worker_port(partition)) for address in others[:2]]
 
 
-async def _run_worker(worker: Worker, server: Server, pacer: LinkPacer) -> None:
+async def _run_worker(worker: Worker, server: Server) -> None:
     structlog.contextvars.bind_contextvars(partition=worker.index)
     await asyncio.gather(
         server.serve_clients(worker),
         worker.run_partition(),
         worker.run_retention(),
         worker.follow_slow_replicas(),
-        worker.blobs.run_repair(lambda: worker.is_round_active() or pacer.has_backlog),
+        worker.blobs.run_repair(worker.is_round_active),
     )
 
 

@@ -1,8 +1,12 @@
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from joulefed.coordinator.state import checkpoints
 from joulefed.coordinator.worker import owner
+from joulefed.errors import UnavailableError
+from tests.support.waiting import wait_until
 
 
 @pytest.mark.parametrize(
@@ -18,3 +22,17 @@ def test_growth_raises_the_commit_interval(monkeypatch, configured_s, former_cou
         config=config, tracker=tracker, read_blob=None, log=None, metrics=None, restored_key_ids={}
     )
     assert intervals_s == [expected_s]
+
+
+async def test_idle_checkpoint_waits_until_the_gateways_have_fetched_the_version(running, monkeypatch):
+    worker, _, _ = running
+    monkeypatch.setattr(owner, "BACKLOG_CHECK_INTERVAL_S", 0.01)
+    commit_checkpoint = AsyncMock(side_effect=UnavailableError("no majority"))
+    monkeypatch.setattr(worker.owner.log, "commit_checkpoint", commit_checkpoint)
+    has_backlog = worker.owner.has_fetch_backlog = Mock(return_value=True)
+    monkeypatch.setattr(checkpoints, "MAX_IDLE_SEGMENT_COUNT", 0)
+    worker.owner._wakeup.set()
+    await wait_until(lambda: has_backlog.call_count > 3)
+    assert not commit_checkpoint.called
+    has_backlog.return_value = False
+    await wait_until(lambda: commit_checkpoint.called)

@@ -26,6 +26,7 @@ from joulefed.coordinator.log.summing import CheckedBatches, RoundSummer, are_ba
 from joulefed.coordinator.log.writer import LogWriter, ViewChangedError
 from joulefed.coordinator.state import scheduling
 from joulefed.coordinator.state.batches import BatchCheck, check_batches, needs_check
+from joulefed.coordinator.state.checkpoints import PARTITION_SPACING_S
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.scheduling import Action, CommitPacer, OwnerState, QueueLoad, Wait
 from joulefed.coordinator.state.segments import build_registration, propose_segment
@@ -51,6 +52,7 @@ from joulefed.runtime.timeouts import wait_for_event
 from joulefed.storage.blobs import DiskFullError
 
 CHECKPOINT_RETRY_INTERVAL_S = 120.0
+BACKLOG_CHECK_INTERVAL_S = 2.0  # A checkpoint on top of the fetches would fill the link.
 # The caller routes such a request again.
 RELEASED_REPLY = Retry(RetryCause.NOT_OWNER, 0.1)
 
@@ -69,6 +71,7 @@ class PartitionOwner:
     ) -> None:
         self.log = log
         self.summer: RoundSummer | None = None  # While the partition's round has updates and has not ended.
+        self.has_fetch_backlog: Callable[[], bool] = lambda: False
         self._config = config
         self._tracker = tracker
         self._read_blob = read_blob
@@ -212,6 +215,9 @@ class PartitionOwner:
                 )
             case Action.CHECKPOINT:
                 await self.log.commit_checkpoint(view)
+            case Action.IDLE_CHECKPOINT if self.has_fetch_backlog():
+                delay_s = BACKLOG_CHECK_INTERVAL_S + self.partition.index * PARTITION_SPACING_S
+                self._checkpoint_allowed_at_s = time_s + delay_s
             case Action.IDLE_CHECKPOINT:
                 await self._try_checkpoint(view)
             case Action.OPEN_ROUND:

@@ -87,6 +87,7 @@ class Worker:
         self.owner: PartitionOwner | None = None
         self.metrics = WorkerMetrics()
         self.on_takeover: Callable[[], None] = lambda: None
+        self.has_fetch_backlog: Callable[[], bool] = lambda: False  # Of this process.
         self.port_probes: dict[int, asyncio.Server] = {}  # See `Controls.open_new_ports`.
         self.process_workers = {index: self}  # All workers of this process, by partition.
         self._session = session
@@ -109,7 +110,8 @@ class Worker:
     def is_round_active(self) -> bool:
         """Return whether a round is in progress, or gateways are still fetching its version."""
         entry = self.tracker.view.round
-        return not entry.has_ended or self.tracker.clock.get_time() < entry.written_at_s + FETCH_PERIOD_S
+        is_recent = self.tracker.clock.get_time() < entry.written_at_s + FETCH_PERIOD_S
+        return not entry.has_ended or is_recent or self.has_fetch_backlog()
 
     def find_owner_url(self, partition: int) -> str | None:
         membership = self.cluster_membership.select_partition(partition)
@@ -304,6 +306,7 @@ class Worker:
         self.owner = owner = PartitionOwner(
             self.config, self.tracker, self.blobs.read_blob, log, self.metrics, key_ids
         )
+        owner.has_fetch_backlog = self.has_fetch_backlog
         try:
             self.on_takeover()
             while True:
