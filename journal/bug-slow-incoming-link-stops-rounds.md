@@ -8,4 +8,5 @@ Status: fixed
 - **Fix:** The test demands twice the rate at which the largest retained round takes the whole deadline, up to 8 MiB from each peer, and replies from a majority. A replica also runs it before each reclaim. After a failure it is the last standby to take over.
 - **What failed first:** With the larger test alone, a replaced owner reclaimed its partition and lost two more rounds. Then two of six runs still lost a second round, because a failing etcd request cancelled the test. It is now repeated, and each of four runs lost one round.
 - **Cost:** The fault still costs the round that reveals it. With two of five replicas affected it cost two and three rounds, before the last change. After the link has healed, a reclaim can be up to a minute later.
-- **Test:** `tests/coordinator/worker/test_worker.py::test_link_from_a_majority_must_carry_the_largest_round`, `tests/coordinator/worker/test_worker.py::test_replaced_owner_tests_its_link_before_it_reclaims`, `tests/coordinator/worker/test_worker.py::test_interrupted_link_test_is_repeated`
+- **Since then:** The [speed tests](slow-replicas.md) have replaced this fix, and act within the round.
+- **Test:** the fault kind `slow_down_link` in `tests/faults/kinds/slowness.py`

@@ -8,4 +8,5 @@ Status: fixed
 - **Fix:** After a second failure within two minutes, the owner waits three failover timeouts, so a standby takes over. An empty blob no longer shortens the timeout.
 - **What failed first:** Rejected: a test blob as large as the failed one. After one very large segment, every replica could fail that test for good, although smaller segments would commit.
 - **Cost:** If the cause is common to all replicas, each repeated failure costs a takeover. The slow replica still reclaims its partitions between rounds, and loses them again.
-- **Test:** `tests/coordinator/worker/test_worker.py::test_owner_that_can_store_only_empty_blobs_yields_to_a_standby`
+- **Since then:** The [speed tests](slow-replicas.md) have replaced this fix, and act within the round.
+- **Test:** the fault kind `slow_down_link` in `tests/faults/kinds/slowness.py`

@@ -20,3 +20,5 @@ At first every request entered the mean, so the four concurrent timeouts of an e
 Now one request at a time is sampled. It is chosen at its start: sampling whichever ends first would never see a slow swap among fast reads.
 
 The two changes were not measured separately.
+
+The [speed tests](slow-replicas.md) have since replaced the comparison of status latencies: the slow member's own supervisor now moves the leadership.

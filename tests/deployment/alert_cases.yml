@@ -16,13 +16,14 @@ tests:
       - {series: joulefed_disk_free_ratio, values: 0.5+0x120 0.1+0x120}
       - {series: joulefed_certificate_expiry_timestamp_seconds, values: 5191200+0x240}
       - {series: joulefed_gateway_certificate_expiry_timestamp_seconds, values: 5191200+0x240}
+      - {series: 'joulefed_slow_replica{name="c",resource="cpu"}', values: _x120 1+0x120}
       - {series: 'joulefed_outdated_gateway{farm="f",gateway="g"}', values: _x120 1+0x120}
       - {series: 'joulefed_outlier_farm{farm="f",cause="loss"}', values: _x120 1+0x120}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 115m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 200m
-        exp_samples: [{labels: "{}", value: 12}]
+        exp_samples: [{labels: "{}", value: 13}]
   - interval: 1m # Rounds publish one model, and from the 20th minute abandon another.
     input_series:
       - {series: joulefed_last_round_deadline_missed, values: 0+0x80}

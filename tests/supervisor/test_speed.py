@@ -1,5 +1,4 @@
 import asyncio
-import math
 import os
 import time
 from unittest.mock import AsyncMock, Mock
@@ -17,34 +16,22 @@ PEERS = [ReplicaAddress(name, "127.0.0.1", 1000) for name in "bc"]
 
 
 @pytest.mark.parametrize(
-    ("own_speed", "peer_speeds", "replica_count", "expected"),
+    ("own_speeds", "peer_speeds", "replica_count", "expected"),
     [
-        (0.15, [1.0, 1.0], 3, 0.15),
-        (0.15, [0.15, 0.15], 3, 1.0),
-        (0.15, [1.0, 0.15], 3, 1.0),  # One standby would get all partitions.
-        (0.15, [1.0], 3, math.inf),
-        (0.0, [0.0, 0.0], 3, math.inf),
-        (0.15, [1.0, 0.15, 1.0, 0.5], 5, 0.3),
-        (0.15, [1.0, 0.15, 0.15, 1.0], 5, 1.0),
+        ([0.15, 0.15], [1.0, 1.0], 3, True),
+        ([0.15, 0.15], [0.15, 0.15], 3, False),
+        ([0.15, 0.15], [1.0, 0.15], 3, False),  # One standby would get all partitions.
+        ([0.15, 0.15], [1.0], 3, False),
+        ([0.0, 0.0], [0.0, 0.0], 3, False),
+        ([0.0, 0.4], [1.0, 1.0], 3, False),
+        ([0.25, 0.25], [0.75, 0.8], 3, None),
+        ([0.25, 0.25, 0.25], [0.75, 0.8], 3, True),
+        ([0.15, 0.15], [1.0, 0.15, 1.0, 0.9], 5, True),
+        ([0.15, 0.15], [1.0, 0.15, 0.15, 1.0], 5, False),
     ],
 )
-def test_replica_is_compared_with_a_majority(own_speed, peer_speeds, replica_count, expected):
-    assert rules.compute_relative_speed(own_speed, peer_speeds, replica_count) == pytest.approx(expected)
-
-
-@pytest.mark.parametrize(
-    ("relative_speeds", "expected"),
-    [
-        ([0.1], True),
-        ([0.3], None),
-        ([0.3, 0.3], True),
-        ([0.39, 0.39], None),
-        ([0.3, 0.4], False),
-        ([math.inf], False),
-    ],
-)
-def test_moderate_slowness_needs_further_comparisons(relative_speeds, expected):
-    assert rules.is_slow(relative_speeds) is expected
+def test_replica_is_slow_only_against_a_majority(own_speeds, peer_speeds, replica_count, expected):
+    assert rules.is_slow(own_speeds, rules.find_majority_speed(peer_speeds, replica_count)) is expected
 
 
 @pytest.mark.parametrize(
@@ -120,7 +107,7 @@ async def test_own_load_counts_as_speed_of_the_disk(
 async def test_fault_of_all_that_heals_during_a_comparison_marks_no_replica(cluster, monkeypatch):
     """The peers get their requests only after the healing, and so measure their full speed."""
     config = cluster.replica_configs["replica-1"]
-    speed_monitor = monitor.SpeedMonitor(Mock(config=config, membership=config.seed_membership))
+    speed_monitor = monitor.SpeedMonitor(Mock(config=config, membership=config.seed_membership), None)
     has_healed = asyncio.Event()
 
     async def measure_speed(*_):
@@ -155,7 +142,13 @@ async def test_only_a_replica_can_start_a_test_and_bad_requests_are_refused(clus
     requests = [
         (cluster.client_config.tls, monitor.TEST_PATH, b'{"resource":"cpu"}'),
         (cluster.client_config.tls, meters.ECHO_PATH, b"data"),
+        (cluster.client_config.tls, monitor.STATE_PATH, b'{"state":null}'),
+        (
+            config.tls,
+            monitor.STATE_PATH,
+            b'{"state":{"name":"replica-3","resource":"cpu","relative_speed":0}}',
+        ),
         (config.tls, monitor.TEST_PATH, b'{"resource":"memory"}'),
         (config.tls, meters.ECHO_PATH, bytes(meters.MAX_ECHO_BYTES + 2)),
     ]
-    assert [(await send_request(*request))[0] for request in requests] == [403, 403, 400, 413]
+    assert [(await send_request(*request))[0] for request in requests] == [403, 403, 403, 403, 400, 413]

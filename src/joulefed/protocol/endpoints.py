@@ -7,9 +7,6 @@ from joulefed.protocol import operator, sums
 from joulefed.protocol.membership import Membership
 
 GATE_STATUS_PATH = "/v1/gate"  # Served by the supervisor.
-LINK_TEST_PATH = "/v1/link-test"  # The supervisor replies with `size_bytes` zeros.
-LINK_TEST_BYTES = 2**16  # The minimum.
-MAX_LINK_TEST_BYTES = 2**23
 RELEASE_HEADER = "Joulefed-Release"  # A supervisor requires it from a replica.
 GATEWAY_PATH = "/v1/gateway"
 STREAM_PROTOCOL_NAME = "joulefed/1"  # A connection that negotiates it through ALPN carries frames, not HTTP.

@@ -1,4 +1,4 @@
-"""The keys `slow/<replica>`. Only that replica writes its key. No promise depends on them."""
+"""The keys `slow/<replica>`. Only that replica decides on its key. No promise depends on them."""
 
 from collections.abc import Collection, Iterable
 from functools import lru_cache

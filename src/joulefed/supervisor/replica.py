@@ -47,7 +47,7 @@ async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin
         detector = stack.enter_context(_monitor_clock(config))
         if MembershipCache(config).membership.is_storage_only(config.name):
             storage_driver = StorageGateDriver(config, workers)
-            monitor = SpeedMonitor(storage_driver)
+            monitor = SpeedMonitor(storage_driver, None)
             async with _serve_api(storage_driver, detector, monitor):
                 await wait_for_first(storage_driver.run_until_stopped(stop_requested), monitor.run_checks())
             return
@@ -68,7 +68,7 @@ async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin
             has_current_members = pilot.has_current_members
             await convert_to_etcd(config, member)
         driver = EtcdGateDriver(config, config_path, workers, member)
-        monitor = SpeedMonitor(driver)
+        monitor = SpeedMonitor(driver, member)
         async with _serve_api(driver, detector, monitor) as changes:
             driver.has_current_members = has_current_members
             detector.get_membership = lambda: driver.membership

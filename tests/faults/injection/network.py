@@ -7,6 +7,7 @@ can take effect long after its sender timed out. TLS passes through unchanged.
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -55,7 +56,16 @@ class Rule:
     matches: Callable[[Flow], bool]
     delay_s: float | None = None  # Per chunk. None holds the bytes until the rule ends.
     resets: bool = False  # After the delay, discard the bytes and reset the connection.
+    min_size_bytes: int = 0  # Of the chunks to which it applies.
+    bytes_per_s: float = math.inf  # Of all matching flows together.
     hit_count: int = 0
+    _busy_until_s: float = -math.inf
+
+    def reserve_transfer(self, size_bytes: int) -> float:
+        """Return the seconds until a chunk has passed, after those that were reserved before it."""
+        now_s = time.monotonic()
+        self._busy_until_s = max(self._busy_until_s, now_s) + size_bytes / self.bytes_per_s
+        return self._busy_until_s - now_s
 
 
 def route_as_client(config: ClientConfig, group: int = OPERATOR_GROUP) -> ClientConfig:
@@ -162,20 +172,25 @@ class Network:
     ) -> None:
         while True:
             data = await reader.read(_CHUNK_BYTES)
-            await self._enforce_rules(flow)
+            await self._enforce_rules(flow, len(data))
             if not data:
                 writer.write_eof()
                 return
             writer.write(data)
             await writer.drain()
 
-    async def _enforce_rules(self, flow: Flow) -> None:
+    async def _enforce_rules(self, flow: Flow, size_bytes: int) -> None:
         enforced = set()
         while rule := next(
             (item for item in self._rules if item not in enforced and item.matches(flow)), None
         ):
             enforced.add(rule)
+            if size_bytes < rule.min_size_bytes:
+                continue
             rule.hit_count += 1
-            await (self._rules[rule].wait() if rule.delay_s is None else asyncio.sleep(rule.delay_s))
+            if rule.delay_s is None:
+                await self._rules[rule].wait()
+            else:
+                await asyncio.sleep(rule.delay_s + rule.reserve_transfer(size_bytes))
             if rule.resets:
                 raise ConnectionResetError

@@ -16,6 +16,7 @@ from tests.faults.kinds import (
     processes,
     restarts,
     restores,
+    slowness,
 )
 
 _MODULES = (
@@ -31,6 +32,7 @@ _MODULES = (
     restores,
     commands,
     liveness,
+    slowness,
 )
 FAULT_KINDS = {
     function.__name__: function

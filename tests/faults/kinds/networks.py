@@ -27,6 +27,14 @@ async def cut_one_link(fault: Fault) -> None:
     await _block_flows(fault, lambda flow: {flow.sender, flow.receiver} == ends)
 
 
+async def cut_one_link_for_a_round(fault: Fault) -> None:
+    ends = {fault.target.name, fault.shuffle_peers()[0].name}
+    with fault.harness.network.apply_rule(Rule(lambda flow: {flow.sender, flow.receiver} == ends)):
+        await fault.require_progress()
+        if fault.is_alone:
+            await fault.harness.fleet.wait_for_decisions()
+
+
 async def block_outbound(fault: Fault) -> None:
     name = fault.target.name
     await _block_flows(fault, lambda flow: is_peer_flow(flow, name) and flow.sender == name)
@@ -126,6 +134,7 @@ REPLICATED_KINDS = (
     isolate_replica,
     isolate_all_replicas,
     cut_one_link,
+    cut_one_link_for_a_round,
     block_outbound,
     block_inbound,
     block_blob_traffic,

@@ -1,4 +1,4 @@
-"""Clean restarts of a second replica while one is gone."""
+"""Clean restarts: of each replica in turn, and of a second while one is gone."""
 
 import asyncio
 
@@ -6,6 +6,18 @@ from tests.faults.injection.network import Flow, Rule, Service
 from tests.faults.kinds.disks import STALE_MAJORITY_S, allow_disk_loss
 from tests.faults.kinds.fault import Fault
 from tests.faults.kinds.networks import is_peer_flow
+
+
+async def restart_replicas_in_turn(fault: Fault) -> None:
+    """As in an upgrade of the machines, each stops as soon as all are ready."""
+    harness = fault.harness
+    async with harness.disk_loss_lock:
+        for replica in (fault.target, *fault.shuffle_peers()):
+            await harness.wait_until_ready(*harness.replicas)
+            async with replica.lock:
+                await replica.stop_cleanly()
+                replica.start()
+        await harness.wait_until_ready(*harness.replicas)
 
 
 async def restart_second_replica(fault: Fault) -> None:
@@ -58,4 +70,8 @@ async def restart_second_replica_from_old_disk(fault: Fault) -> None:
                 await asyncio.sleep(STALE_MAJORITY_S + fault.duration_s)
 
 
-FAULT_KINDS = REPLICATED_KINDS = (restart_second_replica, restart_second_replica_from_old_disk)
+FAULT_KINDS = REPLICATED_KINDS = (
+    restart_replicas_in_turn,
+    restart_second_replica,
+    restart_second_replica_from_old_disk,
+)

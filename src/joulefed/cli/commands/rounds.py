@@ -135,6 +135,7 @@ def _format_row(summary: RoundSummary) -> list[object]:
         summary.is_quorum_lowered and "quorum lowered",
         summary.is_deadline_missed and not summary.abandon_reason and "deadline missed",
         summary.stalls and f"{max(summary.stalls, key=attrgetter('duration_s')).replica} stalled",
+        *(f"{replica.name} slow" for replica in summary.slow_replicas),
         summary.source_version is not None and f"{summary.kind} of version {summary.source_version}",
         farm_ids and f"{farm_ids[0]!r} {'stands' if len(farm_ids) == 1 else 'and others stand'} out",
     ]

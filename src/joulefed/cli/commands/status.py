@@ -62,6 +62,10 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
     sensors = f"{status.sensor_count} sensor{'s' * (status.sensor_count != 1)}"
     gateways = f"{status.gateway_count} gateway{'s' * (status.gateway_count != 1)}"
     print(f"fleet    {sensors}, {gateways}")
+    for slow in status.slow_replicas:
+        print(
+            f"slow     {slow.name}: {slow.describe_cause()}; the others own its partitions until it recovers"
+        )
     ready_count = sum(replica.is_ready for replica in status.replicas)
     print(
         f"replicas {ready_count} of {len(status.replicas)} ready; the cluster tolerates "

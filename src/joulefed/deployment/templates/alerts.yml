@@ -17,6 +17,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Replica {{ $labels.replica }} is down, waits at its start gate, or cannot store data."
+      - alert: JoulefedReplicaSlow
+        expr: max by (name, resource) (joulefed_slow_replica) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.name }} has a slow {{ $labels.resource }}, so the others do its work."
       - alert: JoulefedMetadataStale
         expr: max by (replica) (joulefed_metadata_age_seconds) > 10
         for: 2m

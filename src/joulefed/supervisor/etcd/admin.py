@@ -21,7 +21,8 @@ from joulefed.supervisor.start_gate.gate import may_remove_member
 STATUS_PATH = "/v3/maintenance/status"
 TRANSFER_PATH = "/v3/maintenance/transfer-leadership"
 VERSION_TIMEOUT_S = 2.0
-TRANSFER_TIMEOUT_S = 3.0
+STATUS_TIMEOUT_S = 3.0
+TRANSFER_TIMEOUT_S = 0.5  # etcd drops all proposals meanwhile, and replies only after a heartbeat interval.
 # Earlier releases leave outdated members in the database file, from which 3.6 reads its list.
 MIN_VERSION_BEFORE_3_6 = (3, 5, 26)
 MIN_DEFRAGMENT_BYTES = 16 * 2**20
@@ -198,16 +199,25 @@ class EtcdAdmin:
             await self.own_store.call_api(STATUS_PATH, {})
             await store.call_api("/v3/cluster/member/promote", {"ID": str(member.member_id)})
 
-    async def give_up_leadership(self, successor: ReplicaAddress) -> None:
-        """If this replica's member leads, make the member of `successor` the leader."""
-        status = await self.own_store.call_api(STATUS_PATH, {}, TRANSFER_TIMEOUT_S)
-        if status.get("leader") != status["header"]["member_id"]:
-            return
+    async def give_up_leadership(self, successor: ReplicaAddress) -> bool:
+        """If this replica's member leads, pass that on to `successor`. Return False if the transfer fails."""
+        if not await self._is_leader():
+            return True
         member = (await read_etcd_cluster(self.own_store)).find_member(successor)
         if member is None:
-            raise UnavailableError(f"no etcd member has the peer URL {successor.etcd_peer_url}")
-        await self.own_store.call_api(TRANSFER_PATH, {"targetID": str(member.member_id)}, TRANSFER_TIMEOUT_S)
+            return False
+        try:
+            await self.own_store.call_api(
+                TRANSFER_PATH, {"targetID": str(member.member_id)}, TRANSFER_TIMEOUT_S
+            )
+        except UnavailableError:
+            return not await self._is_leader()
         logger.info("etcd_leadership_given_up", successor=successor.name)
+        return True
+
+    async def _is_leader(self) -> bool:
+        status = await self.own_store.call_api(STATUS_PATH, {}, STATUS_TIMEOUT_S)
+        return bool(status.get("leader") == status["header"]["member_id"])
 
     async def add_checksums(self) -> None:
         """Write the values of release 0.3.0 or earlier again, in their order."""

@@ -115,6 +115,10 @@ class EtcdMember:
         """Restart the process on its data, as `close_connections` does, which empties the leader's queue."""
         self._request_restart("restarting_etcd_for_transfer")
 
+    def force_election(self) -> None:
+        """Restart a leader on its data, as `close_connections` does, so that the others elect a new one."""
+        self._request_restart("restarting_etcd_for_election")
+
     def measure_io_bytes(self) -> tuple[int, int]:
         """Return the bytes that the process has read and written, on sockets and files; 0 if unknown."""
         if self._process is not None:

@@ -25,7 +25,7 @@ from joulefed.storage.etcd_store import EtcdStore
 from joulefed.supervisor.etcd.admin import STATUS_PATH
 from joulefed.supervisor.speed.rules import SLOW_FRACTION
 
-TEST_DURATION_S = 0.5  # Several periods of a control group's quota.
+TEST_DURATION_S = 0.4  # Several periods of a control group's quota.
 REQUEST_TIMEOUT_S = 2.0
 ECHO_PATH = "/v1/speed/echo"
 MAX_ECHO_BYTES = 2**18

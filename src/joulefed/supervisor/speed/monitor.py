@@ -8,8 +8,9 @@ import asyncio
 import itertools
 import math
 import random
+import statistics
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -27,11 +28,11 @@ from joulefed.protocol.identity import Role
 from joulefed.protocol.speed import Resource, SlowReplica
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.runtime.retries import RETRY_INTERVAL_S, retry_until_available
-from joulefed.runtime.tasks import gather_or_cancel, wait_for_first
-from joulefed.runtime.timeouts import wait_for_tick
-from joulefed.storage.metadata import get_newest_revision
+from joulefed.runtime.tasks import BackgroundTasks, gather_or_cancel, wait_for_first
+from joulefed.runtime.timeouts import wait_for_event, wait_for_tick
 from joulefed.storage.slow_replicas import encode_slow_state, parse_slow_states
 from joulefed.supervisor.etcd.admin import EtcdAdmin
+from joulefed.supervisor.etcd.member import EtcdMember
 from joulefed.supervisor.speed import meters, rules
 from joulefed.supervisor.start_gate.api import GateApi, read_body
 from joulefed.supervisor.start_gate.driver import GateDriver
@@ -39,12 +40,14 @@ from joulefed.supervisor.start_gate.gate import Phase
 from joulefed.tls import create_client_context
 
 TEST_PATH = "/v1/speed/test"
-TEST_TIMEOUT_S = 6.0
-MAX_REPLY_LAG_S = 0.2
+STATE_PATH = "/v1/speed/state"
+CALL_TIMEOUT_S = 6.0
+WRITE_INTERVAL_S = 0.3
+MAX_REPLY_LAG_S = 0.3
 PROBE_INTERVAL_S = 0.5
 FREQUENT_RESOURCES = (Resource.CPU, Resource.LINK)  # The other probes cost more, and run half as often.
 CONFIRMATION_COUNT = 3  # Further probes after a delay, of which most must show it too.
-CONFIRMATION_INTERVAL_S = 0.08
+CONFIRMATION_INTERVAL_S = 0.06
 IDLE_POLL_INTERVAL_S = 1.0
 LEADERSHIP_INTERVAL_S = 2.0
 logger = structlog.get_logger()
@@ -54,12 +57,17 @@ class _TestRequest(msgspec.Struct, frozen=True):
     resource: Resource
 
 
+class _StateRequest(msgspec.Struct, frozen=True):
+    state: SlowReplica | None
+
+
 class SpeedMonitor:
-    def __init__(self, driver: GateDriver) -> None:
+    def __init__(self, driver: GateDriver, member: EtcdMember | None) -> None:
         self._driver = driver
+        self._member = member
+        self._tasks = BackgroundTasks()
         self._name = driver.config.name
         context = create_client_context(driver.config.tls)
-        # Its writes need no witness, which a replica that is cut off from another may not have.
         self._admin = EtcdAdmin(driver.config, context)
         # On a bad link the echoes hang, and would take the open connections that the small requests need.
         self._echo_session = create_session(context)
@@ -69,7 +77,7 @@ class SpeedMonitor:
             Resource.LINK: meters.LinkMeter(self._echo_session, self._list_peers, self._get_link_bps),
             Resource.DISK: meters.DiskMeter(processes, driver.config.data_directory),
         }
-        if not driver.membership.is_storage_only(self._name):
+        if member is not None:
             self._meters[Resource.ETCD] = meters.EtcdMeter(self._admin.own_store)
         self._cooldowns = {resource: rules.Cooldown() for resource in Resource}
         self._peer_speeds: dict[str, float] = {}  # Of the last comparison.
@@ -78,6 +86,7 @@ class SpeedMonitor:
         return [
             web.post(meters.ECHO_PATH, partial(self._handle_echo, api)),
             web.post(TEST_PATH, partial(self._handle_test, api)),
+            web.post(STATE_PATH, partial(self._handle_state, api)),
         ]
 
     async def run_checks(self) -> NoReturn:
@@ -89,6 +98,7 @@ class SpeedMonitor:
                 )
                 await wait_for_first(self._avoid_etcd_leadership(), self._stay_slow(state))
                 logger.info("replica_recovered")
+                self._peer_speeds = {}
         finally:
             await self.close()
 
@@ -133,7 +143,9 @@ class SpeedMonitor:
         for _ in range(CONFIRMATION_COUNT):
             await _sleep_with_jitter(CONFIRMATION_INTERVAL_S)
             counts.update(await self._probe_resources(self._meters))
-        delayed = [resource for resource in Resource if 2 * counts[resource] > CONFIRMATION_COUNT]
+            delayed = [resource for resource in Resource if 2 * counts[resource] > CONFIRMATION_COUNT]
+            if delayed:
+                break
         if delayed and counts[Resource.CPU] and Resource.CPU not in delayed:
             delayed.insert(0, Resource.CPU)  # It would explain the others.
         return delayed
@@ -144,16 +156,17 @@ class SpeedMonitor:
         logger.info("speed_tested", resource=resource.value, speed=round(own_speed, 2))
         if own_speed >= rules.SLOW_FRACTION:
             return None
-        relative_speeds: list[float] = []
+        own_speeds = [own_speed]
         is_slow = None
         while is_slow is None:
-            own_speed = await self._compare_speeds(resource)
-            replica_count = len(self._list_peers()) + 1
-            relative_speeds.append(
-                rules.compute_relative_speed(own_speed, self._peer_speeds.values(), replica_count)
+            own_speeds.append(await self._compare_speeds(resource))
+            majority_speed = rules.find_majority_speed(
+                self._peer_speeds.values(), len(self._list_peers()) + 1
             )
-            is_slow = rules.is_slow(relative_speeds)
-        return SlowReplica(self._name, resource, round(max(relative_speeds), 2)) if is_slow else None
+            is_slow = rules.is_slow(own_speeds, majority_speed)
+        if not is_slow:
+            return None
+        return SlowReplica(self._name, resource, round(statistics.mean(own_speeds) / majority_speed, 2))
 
     async def _compare_speeds(self, resource: Resource) -> float:
         """Run the test on all replicas at once. Return this one's speed, and set `_peer_speeds`.
@@ -186,13 +199,9 @@ class SpeedMonitor:
         has_majority = asyncio.Event()
 
         async def request_test(peer: ReplicaAddress) -> None:
-            url = peer.supervisor_url + TEST_PATH
-            with suppress(UnavailableError, msgspec.DecodeError):
-                status, content = await send_http_request(
-                    self._driver.client.session, url, TEST_TIMEOUT_S, body
-                )
-                if status == 200:
-                    speeds[peer.name] = msgspec.json.decode(content, type=float)
+            content = await self._call_peer(peer, TEST_PATH, body)
+            if content is not None:
+                speeds[peer.name] = msgspec.json.decode(content, type=float)
             if 2 * len(speeds) > len(peers) + 1:
                 has_majority.set()
 
@@ -225,23 +234,55 @@ class SpeedMonitor:
         return rules.has_recovered(await self._compare_speeds(resource), self._peer_speeds.values())
 
     async def _write_state(self, state: SlowReplica | None) -> None:
-        values = encode_slow_state(self._name, state)
-        revision = get_newest_revision(self._driver.snapshot)  # The reply omits the earlier keys.
-        while True:
-            for address in self._rank_voters():
-                with suppress(UnavailableError):
-                    await self._admin.get_store(address).compare_and_swap({}, values, revision)
-                    return
-            await asyncio.sleep(RETRY_INTERVAL_S)
+        """A peer writes the key, so that only one short message on an open connection needs this link."""
+        body = msgspec.json.encode(_StateRequest(state))
+
+        async def request_write(peer: ReplicaAddress) -> None:
+            while await self._call_peer(peer, STATE_PATH, body) is None:
+                await asyncio.sleep(RETRY_INTERVAL_S)
+
+        if peers := self._list_peers():
+            await wait_for_first(*map(request_write, peers))
+        else:
+            await self._store_state(self._name, state)
+
+    async def _store_state(self, name: str, state: SlowReplica | None) -> None:
+        """Writes overlap, because one that an election drops ends only at its timeout."""
+        values = encode_slow_state(name, state)
+        is_stored = asyncio.Event()
+
+        async def write_values() -> None:
+            await self._driver.store.compare_and_swap({}, values)
+            is_stored.set()
+
+        while not is_stored.is_set():
+            self._tasks.start_task(write_values())
+            await wait_for_event(is_stored, WRITE_INTERVAL_S)
 
     async def _avoid_etcd_leadership(self) -> NoReturn:
+        """A transfer may never get through a saturated link. The others' election does not need that link."""
+        may_force_election = bool(self._peer_speeds)  # They have just answered, and are a majority.
+        others = [item for item in self._driver.membership.addresses if item.name != self._name]
+        successors = deque(sorted(others, key=lambda item: -self._peer_speeds.get(item.name, 0.0)))
         while True:
-            voters = self._rank_voters()
-            for successor in voters[:-1] if voters[-1].name == self._name else ():
-                with suppress(UnavailableError):
-                    await self._admin.give_up_leadership(successor)
-                    break
+            with suppress(UnavailableError):
+                if self._member and successors and not await self._admin.give_up_leadership(successors[0]):
+                    successors.rotate(-1)
+                    if may_force_election:
+                        self._member.force_election()
+            may_force_election = False
             await asyncio.sleep(LEADERSHIP_INTERVAL_S)
+
+    async def _call_peer(self, peer: ReplicaAddress, path: str, body: bytes) -> bytes | None:
+        """Return the content of a successful reply."""
+        with suppress(UnavailableError):
+            session = self._driver.client.session
+            status, content = await send_http_request(
+                session, peer.supervisor_url + path, CALL_TIMEOUT_S, body
+            )
+            if status == 200:
+                return content
+        return None
 
     def _list_peers(self) -> list[ReplicaAddress]:
         """Return the other replicas that can own this one's partitions."""
@@ -250,11 +291,6 @@ class SpeedMonitor:
         return [
             item for item in group.addresses if item.name in group.owner_names and item.name != self._name
         ]
-
-    def _rank_voters(self) -> list[ReplicaAddress]:
-        """Return the replicas with an etcd member: the fastest first, and this one last."""
-        speeds = self._peer_speeds | {self._name: -1.0}
-        return sorted(self._driver.membership.addresses, key=lambda item: -speeds.get(item.name, 0.0))
 
     def _get_round(self) -> RoundEntry | None:
         entry = self._driver.snapshot.get(ROUND_KEY)
@@ -280,6 +316,17 @@ class SpeedMonitor:
             raise web.HTTPServiceUnavailable(text=f"{self._name} cannot test resource={resource}")
         peers = [peer for peer in self._list_peers() if peer.name != caller]
         return web.json_response(await self._meters[resource].measure_speed(peers))
+
+    async def _handle_state(self, api: GateApi, request: web.Request) -> web.Response:
+        caller = api.authorize_request(request, Role.REPLICA).name
+        state = (await read_body(request, _StateRequest)).state
+        if state is not None and state.name != caller:
+            raise web.HTTPForbidden(text=f"{caller} cannot state the speed of {state.name}")
+        try:
+            await asyncio.wait_for(self._store_state(caller, state), CALL_TIMEOUT_S)
+        except TimeoutError:
+            raise web.HTTPServiceUnavailable(text=f"{self._name} cannot write to etcd") from None
+        return web.Response()
 
 
 async def _sleep_with_jitter(mean_s: float) -> None:

@@ -16,7 +16,7 @@ from collections.abc import Collection, Sequence
 
 # Of the majority's speed. Without one of three replicas, the others have 1.5 times the load.
 SLOW_FRACTION = 0.4
-CERTAIN_FRACTION = 0.15  # The comparisons repeat until the product of their results is below this.
+CERTAIN_FRACTION = 0.07  # The tests repeat until the product of their fractions is below this.
 RECOVERED_FRACTION = 0.6
 RECOVERY_TEST_COUNT = 3
 MIN_RETEST_INTERVAL_S = 2.0
@@ -26,20 +26,17 @@ MAX_COOLDOWN_S = 16.0
 COOLDOWN_WINDOW_S = 90.0
 
 
-def compute_relative_speed(own_speed: float, peer_speeds: Collection[float], replica_count: int) -> float:
-    """Return `own_speed` as a fraction of what a majority reaches; infinity if too few peers answered."""
+def find_majority_speed(peer_speeds: Collection[float], replica_count: int) -> float:
+    """Return the speed that a majority of all replicas reaches; 0 if too few peers have answered."""
     majority_count = replica_count // 2 + 1
-    if len(peer_speeds) < majority_count:
-        return math.inf
-    majority_speed = sorted(peer_speeds)[-majority_count]
-    return own_speed / majority_speed if majority_speed else math.inf
+    return sorted(peer_speeds)[-majority_count] if len(peer_speeds) >= majority_count else 0.0
 
 
-def is_slow(relative_speeds: Sequence[float]) -> bool | None:
-    """Decide on consecutive comparisons, or return None if another is needed."""
-    if max(relative_speeds) >= SLOW_FRACTION:
+def is_slow(own_speeds: Sequence[float], majority_speed: float) -> bool | None:
+    """Decide on consecutive tests, of which the others also ran the last. None asks for a further one."""
+    if max(own_speeds) >= SLOW_FRACTION * majority_speed:
         return False
-    if math.prod(relative_speeds) < CERTAIN_FRACTION:
+    if math.prod(speed / majority_speed for speed in own_speeds) < CERTAIN_FRACTION:
         return True
     return None
 
