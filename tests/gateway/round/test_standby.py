@@ -102,6 +102,17 @@ def test_gateway_that_misses_the_announcement_expects_the_next_arc(next_distance
     assert [item.sensor_id for item in driver.take_report(opening_s + 11.0).check_ins] == ["b"]
 
 
+def test_gateway_that_starts_during_a_round_stands_by_although_its_sensors_wait():
+    driver = CohortDriver(build_cohort(0.1**0.5))
+    driver.core = RoundCore("gateway", driver.core.profile, 15.0, "farm")
+    assert driver.check_in(1.0).wait_s < 2
+    driver.core.record_connection(8)
+    driver.set_round(2.0, RoundPhase.OPEN)
+    assert driver.core.get_report_time() == pytest.approx(120.0)
+    assert 117 < driver.check_in(3.0, POLL).wait_s < 119
+    assert [item.sensor_id for item in driver.take_report(120.01).check_ins] == ["a"]
+
+
 @pytest.mark.parametrize(("distance", "idle_s"), [(0.05, 0), (0.1**0.5, 110)])
 def test_link_is_idle_until_the_gateway_joins(distance, idle_s):
     assert CohortDriver(build_cohort(distance)).core.get_idle_time(10.0) == pytest.approx(idle_s)

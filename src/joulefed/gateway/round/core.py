@@ -337,6 +337,7 @@ class RoundCore:
             self._plan.is_on_standby = True
             lead_s = cohorts.compute_join_leads(status.cohort, self._position).item()
             self._report_at_s = self._report_by_s = self.view.deadline_at_s - lead_s
+            self._relay.defer_urgent_exchanges(self._predict_send_time(self._report_at_s, now_s), now_s)
         else:
             self._report_at_s = -math.inf
             self._report_by_s = now_s

@@ -143,6 +143,16 @@ class CheckInRelay:
         """Have no report fall due for the polls of a round that has closed."""
         self._urgent = sorted(item for item in self._urgent if not self.has_round_closed(item, now_s))
 
+    def defer_urgent_exchanges(self, send_by_s: float, now_s: float) -> None:
+        """The gateway has learned only now that it is on standby. The next polls get a later time."""
+        exchanges, self._urgent = self._urgent, []
+        for exchange in exchanges:
+            if self._is_awaited(exchange, now_s):
+                exchange.status = self._view.status
+                exchange.due_s = math.inf
+                exchange.send_by_s = send_by_s
+                self.queue_exchange(exchange)
+
     def take_check_ins(self, now_s: float) -> list[CheckIn]:
         """Return the check-ins of a report that is sent at `now_s`."""
         exchanges: list[Exchange] = []
