@@ -18,8 +18,9 @@ from functools import partial
 from joulefed.client.stream import Stream, StreamObserver
 from joulefed.client.transport import GatewayTransport, fits_stream
 from joulefed.config import TlsFiles
+from joulefed.gateway.round.waiting_updates import MAX_BATCHES_IN_FLIGHT
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.messages import Request
+from joulefed.protocol.messages import Batch, CheckIns, Request
 from joulefed.runtime.http import create_session
 from joulefed.simulation.world.model import World
 
@@ -191,7 +192,9 @@ class _ShapedStream(Stream):
 class ShapedTransport(GatewayTransport):
     def __init__(self, tls: TlsFiles, link: BackhaulLink) -> None:
         super().__init__(tls)
+        self.repeated_bytes = 0  # Of the reports and batches that it has begun to send a further time.
         self._link = link
+        self._last_keys: deque[object] = deque(maxlen=2 * MAX_BATCHES_IN_FLIGHT)
         self._post_urls: set[str] = set()  # Each has an open connection for POST requests.
 
     def open_stream(self, worker_url: str) -> Stream:
@@ -209,10 +212,23 @@ class ShapedTransport(GatewayTransport):
             self._session = create_session(self._http_context)
             await session.close()
 
+    def _count_repetition(self, request: Request, size_bytes: int) -> None:
+        if isinstance(request, Batch):
+            key = (request.round_id, request.members[0].sensor_id)
+        elif isinstance(request, CheckIns):
+            key = (request.connection_number, request.sequence)
+        else:
+            return
+        if key in self._last_keys:
+            self.repeated_bytes += size_bytes
+        else:
+            self._last_keys.append(key)
+
     async def _send_message(
         self, worker_url: str, request: Request, timeout_s: float | None
     ) -> bytes | memoryview:
         size_bytes = len(encode_message(request))
+        self._count_repetition(request, size_bytes)
         if fits_stream(request, size_bytes):
             return await super()._send_message(worker_url, request, timeout_s)
         if worker_url not in self._post_urls:

@@ -110,6 +110,8 @@ class StormGateway(FarmGateway):
         traffic, self._traffic = self._traffic, PeriodTraffic()
         traffic.sent_bytes = self.link.uplink.delivered_bytes
         traffic.received_bytes = self.link.downlink.delivered_bytes
+        traffic.repeated_bytes = self._transport.repeated_bytes
+        self._transport.repeated_bytes = 0
         self.link.uplink.delivered_bytes = self.link.downlink.delivered_bytes = 0
         return traffic
 

@@ -16,7 +16,7 @@ import uvloop
 
 from joulefed.errors import JoulefedError
 from joulefed.supervisor.processes import set_parent_death_signal
-from load.resources import measure_cpu_time, measure_peak_rss
+from load.resources import ProcessUsage, count_tcp_segments, measure_cpu_time, measure_peak_rss
 
 # The state of a generator process.
 _loop: asyncio.AbstractEventLoop
@@ -53,9 +53,12 @@ class GeneratorPool:
             )
         )
 
-    async def measure_usage(self) -> list[tuple[float, int]]:
-        """Return the CPU seconds and the peak resident size of each process."""
-        return [(measure_cpu_time([process]), measure_peak_rss([process])) for process in self.processes]
+    async def measure_usage(self) -> list[ProcessUsage]:
+        segment_counts = [count / len(self.processes) for count in count_tcp_segments()]
+        return [
+            ProcessUsage(measure_cpu_time([process]), measure_peak_rss([process]), *segment_counts)
+            for process in self.processes
+        ]
 
     async def call_actors(self, method: Callable, *arguments: object) -> list:
         """Run the coroutine function `method`, or each actor's override of it, on all actors concurrently."""

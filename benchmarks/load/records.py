@@ -51,5 +51,6 @@ class PeriodTraffic:
 
     sent_bytes: int = 0
     received_bytes: int = 0
+    repeated_bytes: int = 0  # Of further attempts, before compression and without headers.
     report_count: int = 0
     batch_count: int = 0

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Self
+from typing import NamedTuple, Self
 
 import numpy as np
 import psutil
@@ -24,6 +24,24 @@ _COLUMNS = (
     *("read_bytes", "written_bytes", "disk_bytes", "blob_bytes", "blob_count"),
     *("core_wait_s", "disk_wait_s", "link_received_bytes", "link_sent_bytes"),
 )
+
+
+class ProcessUsage(NamedTuple):
+    cpu_s: float
+    peak_rss_bytes: int
+    # An equal share of those of its machine, or network namespace.
+    sent_segment_count: float
+    retransmitted_segment_count: float
+
+
+def count_tcp_segments() -> tuple[int, int]:
+    """Return the TCP segments with new data, and the retransmitted ones."""
+    counters = {}
+    for name in ("snmp", "netstat"):
+        lines = Path("/proc/net", name).read_text().splitlines()
+        for keys, values in zip(lines[::2], lines[1::2], strict=True):
+            counters.update(zip(keys.split(), values.split(), strict=True))
+    return int(counters["TCPOrigDataSent"]), int(counters["RetransSegs"])
 
 
 def measure_cpu_time(processes: Iterable[psutil.Process]) -> float:

@@ -59,6 +59,9 @@ def add_scenario_options(parser: argparse.ArgumentParser, round_count: int, idle
     )
     parser.add_argument("--lead", type=parse_duration, default=30.0, help="seconds before each opening")
     parser.add_argument("--idle", type=float, default=idle_s, help="seconds of the idle cluster to measure")
+    parser.add_argument(
+        "--link-setting-mbps", type=parse_count, help="`round.link_bps`; default: --link-mbps"
+    )
     parser.add_argument("--skip-limit", action="store_true", help="do not simulate the rounds first")
 
 
@@ -71,7 +74,8 @@ def build_scenario(options: argparse.Namespace) -> Scenario:
         batch_interval_s=options.batch_interval or choose_batch_interval(scenario.sensor_count),
         precision_bits=4 if options.incompressible else scenario.round.precision_bits,
     )
-    link_bps = 1e6 * options.link_mbps if options.link_mbps else scenario.coordinator.link_bps
+    link_mbps = options.link_setting_mbps or options.link_mbps
+    link_bps = 1e6 * link_mbps if link_mbps else scenario.coordinator.link_bps
     coordinator = replace(scenario.coordinator, link_bps=link_bps)
     return replace(scenario, round_count=options.rounds, round=table, coordinator=coordinator)
 

@@ -8,6 +8,7 @@ from load.farm_round import StormGateway
 from load.pool import GeneratorPool
 from load.records import RoundRecord
 from load.replica_host import get_clock_origin
+from load.resources import ProcessUsage
 from load.testbed import READY_TIMEOUT_S
 
 CONNECT_INTERVAL_S = 0.5
@@ -48,7 +49,7 @@ class ShardedPool:
             else:
                 connection.send(None)
 
-    async def measure_usage(self) -> list[tuple[float, int]]:
+    async def measure_usage(self) -> list[ProcessUsage]:
         return await self._gather_results(self._pool.measure_usage())
 
     async def call_actors(self, method: Callable, *arguments: object) -> list:

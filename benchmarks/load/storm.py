@@ -6,10 +6,13 @@ from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+
 from load.command_line import report_progress
 from load.farm_round import StormGateway
 from load.period import PeriodMeter
 from load.replica_faults import ReplicaFault, measure_restart, wait_for_fault_time
+from load.resources import ProcessUsage
 from load.round_figures import compute_round_figures, summarize_traffic
 from load.testbed import OPENING_DELAY_S, AbandonedRoundError, Testbed
 from load.time_table import compute_time_table
@@ -90,6 +93,7 @@ async def measure_round(
         end_counts = testbed.count_log_events()
         end_owners = (await testbed.operator.get_status(include_replicas=False)).owners
     end_usages = await generators.measure_usage()
+    increase = ProcessUsage(*(np.sum(end_usages, axis=0) - np.sum(start_usages, axis=0)).tolist())
     update_count = sum(record.update_count for record in records)
     if fault and testbed.hosts:
         fault_delay_s = testbed.hosts[faulty_replicas[0]].fetch_report().get_fault_time(round_id) - opening_s
@@ -116,9 +120,10 @@ async def measure_round(
     figures = compute_round_figures(summary, records, opening_s) | fault_figures
     figures |= summarize_traffic(traffics) | {
         "gateway_count": len(records),
-        "generator_cpu_s": sum(cpu_s for cpu_s, _ in end_usages) - sum(cpu_s for cpu_s, _ in start_usages),
+        "generator_cpu_s": increase.cpu_s,
+        "retransmitted_fraction": increase.retransmitted_segment_count / increase.sent_segment_count,
         "generator_process_count": len(end_usages),
-        "generator_rss_bytes": sum(rss_bytes for _, rss_bytes in end_usages),
+        "generator_rss_bytes": sum(usage.peak_rss_bytes for usage in end_usages),
         "time_table": compute_time_table(records, samples, opening_s, opening_s + figures["publish_delay_s"]),
     }
     if samples:

@@ -29,7 +29,8 @@ TRAFFIC_TEMPLATE = """\
 Per gateway and period: {sent_bytes_per_gateway:,.0f} bytes sent, {received_bytes_per_gateway:,.0f} \
 received, {report_count_per_gateway:.2f} reports and {batch_count_per_gateway:.2f} batches. \
 {uploading_gateway_count:,} gateways sent {batch_count:,} batches, at most {max_gateway_batch_count} each. \
-Jobs per update: {jobs_per_update:.2f}.
+Jobs per update: {jobs_per_update:.2f}. Repeated: {repeated_bytes_per_gateway:,.0f} bytes per gateway, and \
+{retransmitted_fraction:.1%} of the TCP segments from the generators' machines.
 Replicas: {round_cpu_s:.0f} CPU-s until the version was held, and {deferred_cpu_s:.0f} in the next \
 {deferred_duration_s:.0f} s. Takeovers from a healthy owner: {healthy_takeover_count}.
 Generator: {generator_process_count} processes, {generator_cpu_s:.0f} CPU-s, {generator_rss_bytes:.3g} \
