@@ -54,7 +54,7 @@ def write_cluster_directory(options: argparse.Namespace) -> dict[str, str]:
     if options.shard_count > 1 and not options.collector:
         raise InputError(f"--shard-count={options.shard_count} requires --collector")
     for fault in options.faults:
-        if fault.kind in ("cut", "peer-cut", "rolling-restart"):
+        if fault.kind in ("cut", "peer-cut", "slow-disk", "rolling-restart"):
             raise InputError(f"--{fault.kind}-after is available only in wake_storm.py")
         if options.lead < MIN_FAULT_LEAD_S:
             raise InputError(f"--lead={options.lead:g} is below the {MIN_FAULT_LEAD_S:g} s of a faulty round")

@@ -7,8 +7,8 @@ import math
 import signal
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Collection, Iterable, Sequence
-from contextlib import ExitStack, asynccontextmanager
+from collections.abc import AsyncIterator, Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, contextmanager
 from functools import partial
 from typing import NamedTuple
 
@@ -18,8 +18,11 @@ from joulefed.errors import InputError
 from load.command_line import parse_duration, parse_fraction, report_progress
 from load.links import RateLimiter, drop_generator_packets, drop_peer_packets
 from load.resources import throttle_processes
+from tests.faults.injection.control import Control
+from tests.faults.injection.image_disk import ImageDisk
 
 RESTART_DELAY_S = 10.0
+DISK_STALL_S = 0.3
 READY_TIMEOUT_S = 300.0
 MIN_START_S = 2.0  # Of a replica. By then, a power cut that is late has begun.
 LOG_EVENTS = ("ownership_acquired", "commits_interrupted")
@@ -33,6 +36,7 @@ FAULT_KINDS = {
     "freeze": "freeze the replica",
     "throttle": "let the replica run for only --cpu-fraction of the time",
     "slow-link": "limit the replica's link to --link-fraction of --link-mbps, in both directions",
+    "slow-disk": f"stall the replica's disk for {DISK_STALL_S:g} s at a time; run under `unshare --mount`",
     "power-cut": "kill all replicas, and start them --power-cut-duration later",
     "cut": "drop the packets between the gateways and the replica",
     "peer-cut": "drop the packets between the replica and one other",
@@ -135,6 +139,39 @@ async def measure_restart(
     return time.monotonic() - start_s
 
 
+@contextmanager
+def mount_disk_images(
+    cluster: LocalCluster, faults: Iterable[ReplicaFault]
+) -> Iterator[dict[str, ImageDisk]]:
+    """If a fault slows a disk, move each data directory to an image, whose stalls reach etcd too."""
+    disks = {}
+    with ExitStack() as stack:
+        if any(fault.kind == "slow-disk" for fault in faults):
+            for name, config in cluster.replica_configs.items():
+                directory = cluster.directory / name
+                disks[name] = ImageDisk(config.data_directory, directory, Control())
+                stack.callback(disks[name].close)
+            stack.callback(cluster.stop)
+        yield disks
+
+
+@asynccontextmanager
+async def _stall_disk(disk: ImageDisk) -> AsyncIterator[None]:
+    """A cancellation would not wait for the last stall to end."""
+    is_stopped = asyncio.Event()
+
+    async def stall_repeatedly() -> None:
+        while not is_stopped.is_set():
+            await disk.delay_syncs(DISK_STALL_S, DISK_STALL_S)
+
+    task = asyncio.create_task(stall_repeatedly())
+    try:
+        yield
+    finally:
+        is_stopped.set()
+        await task
+
+
 class FaultInjector:
     """Applies faults to the replicas that `cluster` runs, with the values of `add_fault_options`."""
 
@@ -144,11 +181,13 @@ class FaultInjector:
         operator: OperatorClient,
         options: argparse.Namespace,
         limit_rate: RateLimiter,
+        disks: Mapping[str, ImageDisk] | None = None,
     ) -> None:
         self._cluster = cluster
         self._operator = operator
         self._options = options
         self._limit_rate = limit_rate
+        self._disks = disks or {}
 
     @asynccontextmanager
     async def apply_fault(self, kind: str, names: Sequence[str]) -> AsyncIterator[None]:
@@ -162,7 +201,7 @@ class FaultInjector:
             await asyncio.sleep(RESTART_DELAY_S if kind == "restart" else self._options.power_cut_duration)
             for name in names:
                 cluster.start_replica(name)
-        with ExitStack() as stack:
+        async with AsyncExitStack() as stack:
             for name in names:
                 match kind:
                     case "rolling-restart":
@@ -177,6 +216,8 @@ class FaultInjector:
                     case "slow-link":
                         rate_mbps = self._options.link_fraction * self._options.link_mbps
                         stack.enter_context(self._limit_rate(name, rate_mbps))
+                    case "slow-disk":
+                        await stack.enter_async_context(_stall_disk(self._disks[name]))
                     case "cut":
                         stack.enter_context(drop_generator_packets(name, hosts[name]))
                     case "peer-cut":

@@ -32,7 +32,14 @@ from load.command_line import parse_count, parse_duration, report_progress
 from load.gateway import GeneratedGateway
 from load.links import create_links, limit_link_rate
 from load.pool import GeneratorPool
-from load.replica_faults import LOG_EVENTS, READY_TIMEOUT_S, FaultInjector, assign_zones, count_log_events
+from load.replica_faults import (
+    LOG_EVENTS,
+    READY_TIMEOUT_S,
+    FaultInjector,
+    assign_zones,
+    count_log_events,
+    mount_disk_images,
+)
 from load.replica_host import HostClient
 from load.resources import ReplicaMonitor, ReplicaSamples, is_worker, list_process_tree
 from load.updates import verify_version
@@ -221,6 +228,7 @@ async def start_testbed(
             start_paused=True,
             commit_interval_s=options.commit_interval or choose_commit_interval(partition_count),
         ) as cluster,
+        mount_disk_images(cluster, getattr(options, "faults", ())) as disks,
     ):
         report_progress(
             f"starting {options.replicas} replicas of {cluster.client_config.partition_count} partitions"
@@ -234,7 +242,7 @@ async def start_testbed(
                 cluster.directory / "clients",
             )
             limit_rate = partial(limit_link_rate, options.link_mbps, options.routed_links)
-            injector = FaultInjector(cluster, clients[1], options, limit_rate)
+            injector = FaultInjector(cluster, clients[1], options, limit_rate, disks)
             yield Testbed(*clients, issue_config, cluster, cores_by_name, options.link_mbps, {}, injector)
 
 

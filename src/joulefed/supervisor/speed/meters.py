@@ -247,7 +247,8 @@ class EtcdMeter(_LatencyMeter):
         self._store = store
 
     async def run_operation(self, is_test: bool) -> None:
-        await self._store.call_api(STATUS_PATH, {}, REQUEST_TIMEOUT_S)
+        with suppress(UnavailableError):  # A member that restarts refuses at once, and is not slow.
+            await self._store.call_api(STATUS_PATH, {}, REQUEST_TIMEOUT_S)
 
 
 class LinkMeter(Meter):

@@ -118,9 +118,9 @@ class SpeedMonitor:
         active_until_s = -math.inf
         schedule = itertools.cycle([tuple(self._meters), FREQUENT_RESOURCES])
         while True:
-            if self._driver.is_round_active or not self._driver.is_store_available:
-                active_until_s = time.monotonic() + FETCH_PERIOD_S
             is_serving = self._driver.state.phase is Phase.SERVING
+            if is_serving and (self._driver.is_round_active or not self._driver.is_store_available):
+                active_until_s = time.monotonic() + FETCH_PERIOD_S
             # With fewer than two peers, no majority can be faster.
             if time.monotonic() > active_until_s or not is_serving or len(self._list_peers()) < 2:
                 await wait_for_tick(IDLE_POLL_INTERVAL_S)
