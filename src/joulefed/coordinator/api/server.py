@@ -19,6 +19,7 @@ from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY
 from joulefed.coordinator.api.gateway.http import GatewayApi, build_gateway_response
 from joulefed.coordinator.api.gateway.link_pacing import LinkPacer
 from joulefed.coordinator.api.gateway.replies import ReplyCallback
+from joulefed.coordinator.api.gateway.report_intake import ReportIntake
 from joulefed.coordinator.api.gateway.service import GatewayService
 from joulefed.coordinator.api.gateway.stream import ForwardingStream, GatewayStream, RefusedStream
 from joulefed.coordinator.api.operator.http import OPERATIONS, OperatorApi
@@ -53,6 +54,9 @@ class Server:
         self._acceptors: list[TlsAcceptor] = []  # One for each port.
         self._renewals = RenewalSender()
         self._pacer = pacer or LinkPacer()
+        self._intake = ReportIntake(
+            lambda: self._apis is None or self._apis[0].service.has_room_for_reports()
+        )
         self._gateway_streams: WeakSet[GatewayStream] = WeakSet()
         self._gateway_generations = GatewayGenerations({})
         self._membership: Membership | None = None
@@ -146,6 +150,7 @@ class Server:
         self._renewals.add_stream(stream, sender.serial)
         if role is Role.GATEWAY:
             stream.farm_id = sender.farm_id
+            stream.intake = self._intake
             self._gateway_streams.add(stream)
             self._pacer.streams.add(stream)
             # No gateway states generation 0.

@@ -96,6 +96,10 @@ class PartitionOwner:
         return self.log.partition
 
     @property
+    def has_room_for_reports(self) -> bool:
+        return self._queue.has_room_for_reports
+
+    @property
     def commit_interval_s(self) -> float:
         return self._pacer.interval_s
 

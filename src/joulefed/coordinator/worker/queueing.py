@@ -85,6 +85,11 @@ class RequestQueue:
     def fills_segment(self) -> bool:
         return self.item_count >= MAX_SEGMENT_ITEMS or self._unpacked_bytes >= MAX_SEGMENT_BYTES / 2
 
+    @property
+    def has_room_for_reports(self) -> bool:
+        """Whether a report would be far from a refusal."""
+        return self.item_count < SHARED_ITEM_COUNT and self._measure_wait() < MAX_WAIT_FOR_CHECK_INS_S - 1
+
     def add_request(
         self,
         sender: Identity,

@@ -17,12 +17,14 @@ from contextlib import suppress
 
 from joulefed.client.stream import NO_LINGER, resolve_address
 from joulefed.coordinator.log.records import View
+from joulefed.runtime.timeouts import limit_wait
 
 MAX_LINK_FRACTION = 0.9  # Of `round.link_bps`. Packet headers take another 5%.
 TARGET_DELAY_S = 0.015
 FILTER_COUNT = 4  # A queue delays this many probes in a row. The jitter of a virtual network does not.
 PROBE_INTERVAL_S = 0.025
 PROBE_TIMEOUT_S = 0.06  # Beyond the peer's base round trip. The packet was probably dropped.
+PROBE_TICK_COUNT = 6
 IDLE_PROBE_TIMEOUT_S = 2.0
 BASE_SAMPLE_COUNT = 8
 JITTER_FRACTION = 0.25  # Of a base round trip, which does not count as a queue.
@@ -88,8 +90,10 @@ class QueueProbe:
         pending = {asyncio.create_task(self._time_handshake(peer)): peer for peer in bases_s}
         try:
             while pending:
-                done, _ = await asyncio.wait(pending, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
-                if not done:
+                try:
+                    async with limit_wait(timeout_s, PROBE_TICK_COUNT):  # A busy event loop is no queue.
+                        done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                except TimeoutError:
                     return PROBE_TIMEOUT_S
                 results = [(task.result(), bases_s[pending.pop(task)]) for task in done]
                 delays_s = [

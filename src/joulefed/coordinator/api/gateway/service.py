@@ -87,6 +87,9 @@ class GatewayService:
         layouts = (model.specification.layout for model in self._tracker.view.control.models.values())
         return max(layout.block_count * (4 * layout.block_size + 12) for layout in layouts) + 8 * 2**20
 
+    def has_room_for_reports(self) -> bool:
+        return self._worker.owner is None or self._worker.owner.has_room_for_reports
+
     def submit_message(
         self,
         sender: Identity,

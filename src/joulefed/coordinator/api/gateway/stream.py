@@ -11,7 +11,9 @@ import msgspec
 
 from joulefed.coordinator.api.gateway.link_pacing import ModelTransfer, has_queued_packets
 from joulefed.coordinator.api.gateway.replies import CHUNK_BYTES, ModelReply, ReplyCallback, ServiceReply
+from joulefed.coordinator.api.gateway.report_intake import ReportIntake
 from joulefed.coordinator.api.gateway.service import MAX_REQUESTS_PER_GATEWAY, build_size_rejection
+from joulefed.coordinator.worker.queueing import MAX_WAIT_FOR_CHECK_INS_S, build_overload_reply
 from joulefed.protocol.codec import encode_message, select_farm_members
 from joulefed.protocol.compression import compress_bytes, decompress_bytes, is_compressed
 from joulefed.protocol.endpoints import MAX_STREAM_REPLY_BYTES, MAX_STREAM_REQUEST_BYTES
@@ -40,6 +42,7 @@ class GatewayStream(FrameProtocol):
     ) -> None:
         super().__init__(self.max_request_bytes)
         self.farm_id = ""  # Of a gateway.
+        self.intake: ReportIntake | None = None
         self.member_generation = 0  # The newest that the other end has stated, or was sent.
         self.record_stored_generation: Callable[[int], None] = lambda _: None
         self.clock_offset_s = 0.0  # How far the clock of the other end is ahead.
@@ -71,12 +74,16 @@ class GatewayStream(FrameProtocol):
             self.member_generation = int.from_bytes(message[:8], "little")
             self.record_stored_generation(int.from_bytes(message[8:16], "little"))
             self.clock_offset_s = compute_clock_offset(int.from_bytes(message[16:24], "little"))
-        elif is_compressed(message):
-            self._submit_compressed(request_id, message)
-        else:
+        elif not is_compressed(message):
             self._submit_message(message, partial(self._send_reply, request_id), self)
+        elif self.intake is None:
+            self._submit_compressed(request_id, message)
+        else:  # Only reports are compressed. The copy frees the read buffer.
+            submit_report = partial(self._submit_compressed, request_id, bytes(message))
+            if not self.intake.submit_report(self, len(message), submit_report):
+                self._send_reply(request_id, build_overload_reply(MAX_WAIT_FOR_CHECK_INS_S))
 
-    def _submit_compressed(self, request_id: int, frame: memoryview) -> None:
+    def _submit_compressed(self, request_id: int, frame: bytes | memoryview) -> None:
         """The sender of a compressed request accepts a compressed reply."""
         try:
             message = decompress_bytes(frame, self.max_request_bytes)
