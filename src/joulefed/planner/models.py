@@ -19,10 +19,10 @@ MIN_RELATIVE_SUCCESS_RATE = 0.25
 
 
 def order_models(models: Sequence[ModelQuota], round_id: int) -> list[ModelQuota]:
-    """Return `models` by falling priority. Those with equal priorities take turns at being first."""
+    """Return `models` by falling priority, serving ones first. Equal ones take turns at being first."""
     ordered: list[ModelQuota] = []
-    for priority in sorted({model.priority for model in models}, reverse=True):
-        equal = sorted(model for model in models if model.priority == priority)
+    for rank in sorted({(-model.priority, model.is_candidate) for model in models}):
+        equal = sorted(model for model in models if (-model.priority, model.is_candidate) == rank)
         start = round_id % len(equal)
         ordered += equal[start:] + equal[:start]
     return ordered

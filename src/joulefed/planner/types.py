@@ -157,6 +157,7 @@ class ModelQuota(msgspec.Struct, frozen=True, array_like=True, order=True):
     priority: int = 0  # The highest gets scarce energy and slots.
     parameter_count: int = 0  # Of each of its batches. 0 stands for the slices that the gateways declare.
     has_min_quorum: bool = False  # Its next quorum may be lowered, which takes a forecast.
+    is_candidate: bool = False  # It follows the serving models of its priority, but may use their margin.
 
     @property
     def index(self) -> int:

@@ -14,6 +14,7 @@ from joulefed.coordinator.state.catalog import build_catalog
 from joulefed.coordinator.state.model_terms import build_model_terms
 from joulefed.coordinator.state.validation import compare_models
 from joulefed.errors import InputError
+from joulefed.planner.models import order_models
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.messages import RoundChanged
 from joulefed.protocol.models import MAX_MODEL_COUNT, Comparison, Trial, get_model_index
@@ -186,9 +187,12 @@ def test_candidate_yields_to_a_serving_model_unless_its_priority_is_higher():
     add_model(log, "equal")
     add_model(log, "higher", priority=1)
     log.open_round()
-    quotas = sorted(log.entry.build_spec().models, key=lambda quota: -quota.priority)
-    assert [quota.model_id for quota in quotas] == [2, 0, 1]
-    assert len({quota.priority for quota in quotas}) == 3
+    for round_id in (1, 2):
+        assert [quota.model_id for quota in order_models(log.entry.build_spec().models, round_id)] == [
+            2,
+            0,
+            1,
+        ]
 
 
 def test_model_that_ends_a_rest_first_trains_when_the_sensors_wake():

@@ -20,6 +20,8 @@ def run_command(
 ) -> None:
     """Initialize a stopped replica's empty data directory from a backup. Do so on every replica."""
     config = load_config(config_path, ReplicaConfig)
-    version = restore_replica(config, directory, is_alone).round.version
-    message = f"Restored replica {config.name}. The cluster will republish version {version} and stay paused."
+    entry = restore_replica(config, directory, is_alone).round
+    version = entry.version
+    subject = "each model's newest version" if entry.added_models else f"version {version}"
+    message = f"Restored replica {config.name}. The cluster will republish {subject} and stay paused."
     print_outcome({"name": config.name, "source_version": version}, as_json, message)

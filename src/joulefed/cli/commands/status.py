@@ -39,6 +39,8 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
     if len(status.models) <= 1:
         print(f"version  {version}{' (provisional)' * status.awaits_revocations}")
     progress = f", {status.update_count} of {status.quorum} updates" if status.quorum else " without training"
+    if status.quorum and len(status.models) > 1:
+        progress = ""  # Each model has a line of its own.
     state = (
         f"announced, opens in {-status.elapsed_s:.0f} s"
         if status.elapsed_s < 0 and not status.phase.has_ended

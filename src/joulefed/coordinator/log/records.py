@@ -146,9 +146,10 @@ class RoundEntry(Stored, frozen=True, kw_only=True, dict=True):
             ModelQuota(
                 state.model_id,
                 state.quorum,
-                2 * state.settings.priority - (state.model_id in self.candidate_ids),
+                state.settings.priority,
                 state.parameter_count,
                 state.settings.lowest_quorum < state.settings.quorum,
+                state.model_id in self.candidate_ids,
             )
             for state in self.due_models.values()
         )
