@@ -3,8 +3,8 @@
 By default, a generator acts as the gateways of the reference fleet. With `--daemons`, that many `gateway run`
 processes train the example network instead, each for a farm of the mean size.
 
-The figures are those of the last round. The traffic between rounds is measured for `--idle`, and
-extrapolated to the rest of the period.
+The stored bytes are the mean of the last four rounds, which have one checkpoint, and the traffic is that of
+the last round. The traffic between rounds is measured for `--idle`, and extrapolated to the whole period.
 """
 
 import argparse
@@ -22,6 +22,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from joulefed.client.stream import KEEPALIVE_OPTIONS
+from joulefed.coordinator.state.checkpoints import CHECKPOINT_DELAY_S, CHECKPOINT_ROUND_COUNT
 from joulefed.deployment.ports import reserve_ports
 from joulefed.deployment.specification import choose_batch_interval, choose_partition_count
 from joulefed.errors import JoulefedError
@@ -43,6 +44,7 @@ DAY_S = 86400
 PERIOD_S = RoundSettings(quorum=1).period_s
 DAEMON_PERIOD_S = 150.0  # The rest of PERIOD_S counts as idle.
 SETTLE_S = 20.0  # After a round, for the fetches and the last reports of the daemons.
+CHECKPOINT_SETTLE_S = CHECKPOINT_DELAY_S + 5.0
 MEAN_FARM_SIZE = 133
 HEADER_BYTES = 52  # IPv4, and TCP with timestamps.
 SEGMENT_BYTES = 1448  # Loopback sends larger packets, so their number is raised by one per this many bytes.
@@ -69,10 +71,11 @@ def sum_traffic(counters: dict) -> np.ndarray:
     return np.array([sent_bytes, received_bytes, HEADER_BYTES * packet_count])
 
 
-def sum_blob_sizes(testbed: Testbed, round_id: int) -> Counter:
+def average_blob_sizes(testbed: Testbed, round_ids: range) -> Counter:
     sizes = Counter()
-    for path in testbed.cluster.replica_configs["replica-1"].data_directory.glob(f"blobs/*/{round_id}/*"):
-        sizes[path.stem] += path.stat().st_size
+    for round_id in round_ids:
+        for path in testbed.cluster.replica_configs["replica-1"].data_directory.glob(f"blobs/*/{round_id}/*"):
+            sizes[path.stem] += path.stat().st_size / len(round_ids)
     return sizes
 
 
@@ -104,7 +107,8 @@ async def measure_period(
     (summary,) = await testbed.operator.list_rounds(1)
     if summary.phase is not RoundPhase.PUBLISHED:
         raise JoulefedError(f"the last round did not publish: {summary}")
-    stored = sum_blob_sizes(testbed, summary.round_id)
+    stored_round_count = min(max(options.rounds - 1, 1), CHECKPOINT_ROUND_COUNT)
+    stored = average_blob_sizes(testbed, range(summary.round_id, summary.round_id - stored_round_count, -1))
     rounds_per_day = DAY_S / PERIOD_S
     return {
         "update_count": summary.update_count,
@@ -136,7 +140,9 @@ async def measure_generated_fleet(options: argparse.Namespace) -> dict:
         model = stack.enter_context(prepare_model(scenario))
         testbed = await stack.enter_async_context(start_testbed(options, settings, model, partition_count))
         await connect_fleet(testbed, scenario, gateway_type)
-        run_round = partial(measure_round, testbed, gateway_type, durations=PhaseDurations(settle_s=1.0))
+        run_round = partial(
+            measure_round, testbed, gateway_type, durations=PhaseDurations(settle_s=CHECKPOINT_SETTLE_S)
+        )
         read_counters = partial(sample_generators, testbed)
         return await measure_period(
             testbed, run_round, testbed.operator.pause, read_counters, scenario.farm_count, options
@@ -202,7 +208,7 @@ if __name__ == "__main__":
     )
     parser.add_argument("--daemons", type=parse_count, help="number of farms; requires PyTorch and ss")
     parser.add_argument("--mqtt", action="store_true", help="the daemons have MQTT sensors, not CoAP ones")
-    parser.add_argument("--rounds", type=parse_count, default=3)
+    parser.add_argument("--rounds", type=parse_count, default=CHECKPOINT_ROUND_COUNT + 1)
     parser.add_argument("--idle", type=parse_duration, default=IDLE_S, help="seconds, within the period")
     parser.add_argument("--seed", type=parse_count, default=1)
     add_testbed_options(parser)

@@ -19,7 +19,7 @@ A flipped value spread by snapshot and by `members.json`.
 
 - **Witness.** After a swap, another member must have the same entries at that revision, and the same cluster id. After a read, its newest entries count. The next witness is asked after 0.1 s, or later if etcd is slow (`bug-slow-etcd-gets-each-request-once-per-member.md`).
   Watch events are not confirmed, which would cost a request per event and process. A worker process ends if a later read contradicts one.
-- **Comparison.** Every 2 s, a supervisor checks its member's checksums and compares its keys with each peer's. If one differs, it writes `barrier/<name>` and reads each member right after that write.
+- **Comparison.** Every 2 s, a supervisor checks its member's checksums and compares its keys with one peer's, in turn ([less often between rounds](idle-cpu.md)). If one differs, it writes `barrier/<name>` and reads each member right after that write.
   A member is rebuilt if it fails a checksum, lacks a write of the other, or is outnumbered.
 - **No copy of an unverified database.** Rule 2 prefers a group in which no member needs a snapshot, and takes another only if none exists. Rule 1 admits a member only if the running ones have equal values.
 

@@ -77,6 +77,8 @@ The last row changes the machines too, so that change has no measured gain of it
 - **A million sliced sensors take 102 to 111 CPU-seconds a round,** against a goal of 65. The profile is flat: the event loop and sockets have 22% of the samples, threads that store blobs and check batches
   17%, the planner 13%, and etcd takes another 9% of the CPU. We guessed that a commit's fixed cost dominates, but three times the commit interval gave 96 and 102, at the same delay. So the cost follows the 950,000 check-ins
   and 400,000 offers, and a quorum of a quarter leaves no farm to stand by. On set A, the first two rounds took 242 and 160 CPU-seconds with 0.4.0, and 246 and 149 now.
+  A later profile of one partition of 85,000 sensors, with `perf` and py-spy, was as flat. The interpreter had 29% of the samples, NumPy 9%, and no other library over 6%. Outside the planner, the largest
+  parts of the workers' samples were the fsyncs (9%), reading and writing TLS (7%), and the standby's replay (2%). [Checkpoints](checkpoints.md) were 1%. Nothing was changed for it.
 - **One slow replica delays a round.** In the round of 37.0 s, set A's first replica kept its partitions' requests waiting for 14 to 22 s in all, and the others for at most 5.5 s.
   The 3,651 gateways then sent 4,554 batches. In the rounds of 60 and 51 s, B's first replica did so for 19 to 25 s. Just after them, the hypervisor
   withheld 75% of that machine's runnable time, and 11 to 29% of the others'. Nothing moves a partition away from a slow owner yet.
