@@ -42,7 +42,9 @@ def measure_cpu_times(cluster: LocalCluster) -> Counter:
 
 async def count_etcd_requests(cluster: LocalCluster) -> Counter:
     counts = Counter()
-    for config in cluster.replica_configs.values():
+    for name, config in cluster.replica_configs.items():
+        if all(process.name() != "etcd" for process in list_process_tree(cluster.processes[name].pid)):
+            continue
         async with create_session(create_client_context(config.tls)) as session:
             url = config.address.etcd_client_url + "/metrics"
             _, content = await send_http_request(session, url, METRICS_TIMEOUT_S)
@@ -76,7 +78,7 @@ async def measure_idle_cluster(options: argparse.Namespace) -> dict:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--replicas", type=int, choices=range(3, 8), default=3)
+    parser.add_argument("--replicas", type=parse_count, default=3)
     parser.add_argument("--partitions", type=parse_count, default=1)
     parser.add_argument("--duration", type=parse_duration, default=120.0, help="seconds to measure")
     run_benchmark(parser, measure_idle_cluster)
