@@ -1,7 +1,7 @@
 # The idle cluster's checks
 
 Figures are CPU-seconds per period of 900 s, summed over three replicas, from `benchmarks/idle_cluster.py` on real processes. The rows of a table ran side by side on three cores of a 32-core machine.
-The same cluster takes a quarter more on cores that do nothing else, so compare only within a table. [A quiet cluster](quiet-cluster.md) has the earlier steps, and etcd's own timers.
+The same cluster takes a third more on cores that do nothing else, so compare only within a table. [A quiet cluster](quiet-cluster.md) has the earlier steps, and etcd's own timers.
 
 ## Problem
 
@@ -33,7 +33,26 @@ The peers take turns, because a member can agree with a copy of itself. Any diff
 
 **Cost.** Between rounds, a stalled member, a full disk or a corrupt database shows up to 8 s later, and an alarm is cleared up to 20 s later. No failover waits for these checks, no answer relies on them, and a change of members runs at the old pace.
 
-FINAL
+## Result
+
+Three runs of 80 s on cores that did nothing else, with d3113ed1, which also has the monitor of slow replicas:
+
+| source | all | etcd | supervisors | workers |
+| --- | --- | --- | --- | --- |
+| 687647fd | 61.0, 56.0, 61.0 | 40.1, 36.3, 40.2 | 16.9, 15.8, 16.7 | 4.0, 3.9, 4.0 |
+| d3113ed1 | 38.2, 34.9, 38.0 | 29.2, 26.5, 29.0 | 5.0, 4.6, 5.0 | 4.0, 3.8, 4.0 |
+| release 0.3.0 | 33.3, 29.6, 35.3 | 27.3, 23.6, 29.0 | 3.2, 3.0, 3.3 | 2.8, 2.9, 3.0 |
+
+The goal was the cost of 0.3.0, and is missed by 8 to 18%. That release has neither the checks nor the second member that confirms each heartbeat.
+
+| per machine (single runs of 64 s) | all | supervisor | workers | requests to etcd |
+| --- | --- | --- | --- | --- |
+| 687647fd, 5 replicas | 23.2 | 6.4 | 1.3 | 3,400 |
+| d3113ed1, 3 replicas | 11.2 | 1.6 | 1.3 | 550 |
+| 5 replicas | 14.1 | 1.7 | 1.4 | 650 |
+| 12 machines in groups, with 5 partitions | 9.4 | 1.5 | 2.2 | 630 |
+
+A supervisor now polls two peers at a time, in turn, so its work does not follow the number of machines. An etcd member's does follow the number of members. Thirty machines were not measured.
 
 ## Not done
 
