@@ -9,7 +9,7 @@ from blake3 import blake3
 
 from joulefed.client.gateway import GatewayClient, rank_worker_urls
 from joulefed.client.transport import GatewayTransport
-from joulefed.client.versions import CachedModel, Download, VersionFetcher
+from joulefed.client.versions import CachedModel, Download, VersionFetcher, measure_reply
 from joulefed.clock import Clock
 from joulefed.config import ClientConfig
 from joulefed.errors import JoulefedError
@@ -87,7 +87,7 @@ class GeneratedGateway(ScriptedGateway):
 
     async def send_fetch(self, request: messages.FetchModel) -> messages.ModelBlocks:
         reply = await self.client.send_request(request)
-        self.fetched_bytes += len(reply.values) + sum(len(step.data) for step in reply.steps)
+        self.fetched_bytes += measure_reply(reply)
         return reply
 
     def get_idle_time(self) -> float:

@@ -53,6 +53,7 @@ class Link:
             self.request_sizes.append(len(encode_message(request)))
             blocks = parse_requested_blocks(request, self.chain.layout)
             reply = await self.service.build_reply(self.chain.view, request, blocks)
+            assert reply.size_bytes == len(b"".join(reply.encode_chunks()))
             self.urgencies.add(reply.is_urgent)
             data = b"".join(reply.encode_chunks())
             self._free_at_s = max(self._free_at_s, arrival_s) + len(data) / self.bytes_per_s
@@ -101,6 +102,12 @@ async def test_catching_up_is_urgent_only_for_a_gateway_that_takes_part_in_a_rou
     await link.chain.publish_versions(4, 4, 4)
     await link.fetch_and_check()
     assert link.urgencies == {is_urgent}
+
+
+async def test_copy_of_the_whole_model_is_packed():
+    link = Link()
+    blocks = np.arange(LAYOUT.block_count, dtype=np.uint32)
+    assert await link.fetch_and_check(blocks) < 0.87 * len(blocks) * 1024
 
 
 async def test_only_added_blocks_are_copied():
@@ -212,7 +219,7 @@ async def test_dense_gateways_share_one_reply_if_it_suits_their_requests(dense_l
     assert len((await decode_built_reply()).steps) == 8
 
 
-@pytest.mark.parametrize(("step_count", "max_fraction"), [(30, 0.8), (55, 1.05)])
+@pytest.mark.parametrize(("step_count", "max_fraction"), [(30, 0.8), (55, 0.9)])
 async def test_returning_dense_gateway_takes_the_smaller_of_steps_and_copy_in_small_parts(
     dense_link, step_count, max_fraction
 ):

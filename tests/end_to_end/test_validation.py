@@ -86,7 +86,7 @@ class Farm:
 
     async def send_request(self, request):
         reply = await self._client.send_request(request)
-        self.copy_count += isinstance(reply, ModelBlocks) and bool(reply.values)
+        self.copy_count += isinstance(reply, ModelBlocks) and bool(reply.values or reply.packed_values)
         return reply
 
     async def wait_for_forecast(self, version):

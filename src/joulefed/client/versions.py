@@ -21,6 +21,7 @@ from joulefed.learning.blocks import (
     compute_block_gaps,
     parse_values,
 )
+from joulefed.learning.packed_values import unpack_values
 from joulefed.learning.steps import add_step, extend_to_chunk_end
 from joulefed.protocol.messages import MAX_WATCH_TIMEOUT_S, FetchModel, ModelBlocks, Reply
 from joulefed.protocol.settings import ModelLayout
@@ -96,9 +97,11 @@ class VersionFetcher:
                     if is_held and self._expects_chunks(blocks):  # Or a chunk would arrive twice.
                         count = extend_to_chunk_end(blocks[rows], count, self._layout)
                     rows = rows[:count]
-                    request = download.build_request(rows, pending.max_bytes)
-                    if not self._get_idle_time():
-                        request = replace(request, is_urgent=True)
+                    request = replace(
+                        download.build_request(rows, pending.max_bytes),
+                        is_urgent=not self._get_idle_time(),
+                        accepts_packed_values=len(blocks) == self._layout.block_count,
+                    )
                     tasks.add(asyncio.create_task(self._fetch_part(download, rows, request, pending)))
                 if not tasks:
                     return CachedModel(download.version, blocks, download.values, download.newest_id)
@@ -132,13 +135,22 @@ class VersionFetcher:
         while (reply := cast(ModelBlocks, await self._send_request(request))).version < request.min_version:
             logger.error("older_version_ignored", version=reply.version, min_version=request.min_version)
             await asyncio.sleep(OLDER_VERSION_RETRY_S)
-        size_bytes = len(reply.values) + sum(len(step.data) + len(step.buffers) for step in reply.steps)
+        size_bytes = measure_reply(reply)
+        if reply.packed_values:
+            values = unpack_values(reply.packed_values, len(rows) * self._copy_block_bytes)
+            reply = replace(reply, values=values)
         self._window.record_reply(pending, size_bytes, self._clock.get_time())
         download.apply_reply(rows, reply)
         if reply.steps:
             self._has_chunks = any(step.block_count for step in reply.steps)
         if size_bytes and request.base_id != NO_VERSION_ID:
             self._step_block_bytes = size_bytes / reply.block_count
+
+
+def measure_reply(reply: ModelBlocks) -> int:
+    """Return the bytes of the requested model in `reply`."""
+    step_bytes = sum(len(step.data) + len(step.buffers) for step in reply.steps)
+    return len(reply.values) + sum(map(len, reply.packed_values)) + step_bytes
 
 
 class Download:

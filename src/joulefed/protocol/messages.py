@@ -549,6 +549,7 @@ class FetchModel(Message, frozen=True):
     # So that one held fetch per round serves all models.
     other_models: Annotated[tuple[StepRequest, ...], Meta(max_length=MAX_MODEL_COUNT)] = ()
     is_urgent: bool = False  # The sender takes part in an open round, so its jobs wait for the reply.
+    accepts_packed_values: bool = False
 
 
 class Step(Row, frozen=True):
@@ -581,6 +582,7 @@ class ModelBlocks(Message, frozen=True):
     reached_id: int = 0  # With `accepts_chunks`: `steps` may end at this older version. 0 if they do not.
     # Those of the request's that are exactly one step behind. The gateway fetches the rest separately.
     other_models: tuple[ModelStep, ...] = ()
+    packed_values: tuple[bytes, ...] = ()  # Instead of `values`; see learning/packed_values.py.
 
 
 class Rejected(Message, frozen=True):

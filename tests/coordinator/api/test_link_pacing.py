@@ -13,6 +13,7 @@ from joulefed.coordinator.api.gateway.link_pacing import (
     MIN_RATE_LIMITED_COUNT,
     LinkPacer,
     ModelTransfer,
+    compute_min_fraction,
     has_queued_packets,
 )
 from joulefed.coordinator.api.gateway.link_rate import (
@@ -91,6 +92,11 @@ def test_process_gets_the_share_of_the_link_that_its_partitions_have(owners, sha
     heads = [SimpleNamespace(owner=owner) for owner in owners]
     view = SimpleNamespace(heads=heads, round=SimpleNamespace(settings=SimpleNamespace(link_bps=8e6)))
     assert compute_max_rate(view, "a", [0, 1]) == pytest.approx(share * 0.9e6)
+
+
+@pytest.mark.parametrize(("backlog_bytes", "fraction"), [(0.0, 0.005), (3e8, 0.05), (3e10, 0.1)])
+def test_rate_can_fall_to_a_tenth_whatever_the_backlog(backlog_bytes, fraction):
+    assert compute_min_fraction(backlog_bytes, 1e8) == pytest.approx(fraction)
 
 
 async def test_probe_ignores_a_peer_that_is_down():

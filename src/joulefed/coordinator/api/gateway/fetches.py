@@ -10,6 +10,7 @@ import dataclasses
 import math
 from bisect import bisect_left
 from dataclasses import dataclass
+from functools import partial
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -19,6 +20,7 @@ from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY
 from joulefed.coordinator.api.gateway.replies import (
     ModelReply,
     ModelSelection,
+    PackedSelection,
     ReplyCallback,
     ServiceReply,
     StepSelection,
@@ -33,6 +35,7 @@ from joulefed.coordinator.log.versions import VersionReader
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import InputError, UnavailableError
 from joulefed.learning.blocks import VALUE_DTYPE, Blocks, parse_block_gaps, parse_blocks
+from joulefed.learning.packed_values import PACKED_FRACTION, PackedValues
 from joulefed.learning.steps import StepParts, extend_to_chunk_end
 from joulefed.learning.tensors import get_table
 from joulefed.protocol.messages import MAX_FETCH_BYTES, FetchModel, ModelStep, Rejected, Step
@@ -109,8 +112,8 @@ class _VersionServer:
     def __init__(self, read_blob: BlobReader, model_id: int) -> None:
         self._read_blob = read_blob
         self._model_id = model_id
-        self._models = BlobCache(VersionReader(read_blob).read_model, capacity=1)
-        self._kept_models = BlobCache(VersionReader(read_blob).read_model, capacity=2)
+        self._models = BlobCache(partial(_read_values, VersionReader(read_blob)), capacity=1)
+        self._kept_models = BlobCache(partial(_read_values, VersionReader(read_blob)), capacity=2)
         self._kept_refs: dict[int, BlobRef] = {}  # By version.
         self._links = BlobCache(self._read_link, MAX_STEP_COUNT)
         self._newest: BlobRef | None = None
@@ -143,8 +146,11 @@ class _VersionServer:
                 return reply
             block_bytes = layout.block_size * VALUE_DTYPE.itemsize
             blocks = blocks[: math.ceil((request.max_bytes or MAX_FETCH_BYTES) / block_bytes)]
-        model = await (self._models if is_newest else self._kept_models).get_value(ref)
-        return ModelSelection(version, model.get_weights(), blocks, version_id, request.is_urgent)
+        values = await (self._models if is_newest else self._kept_models).get_value(ref)
+        span = range(blocks.item(0), blocks.item(-1) + 1)
+        if request.accepts_packed_values and version_id and len(span) == len(blocks):
+            return PackedSelection(version, values, span, version_id, request.is_urgent)
+        return ModelSelection(version, values.weights, blocks, version_id, request.is_urgent)
 
     def is_shared(self, reply: StepSelection, request: FetchModel) -> bool:
         return reply is self._shared_replies.get((reply.version, request.base_id or 0))
@@ -204,6 +210,10 @@ class _VersionServer:
         return _Link(get_version_id(ref), model.step.base, StepParts(parts, model.layout), parts)
 
 
+async def _read_values(reader: VersionReader, ref: BlobRef) -> PackedValues:
+    return PackedValues((await reader.read_model(ref)).get_weights())
+
+
 def _is_last_step(reply: StepSelection) -> bool:
     return len(reply.steps) <= 1 and not reply.reached_id
 
@@ -228,7 +238,8 @@ def _select_steps(
     steps = [link.step for link in links]
     size_bytes = sum(step.estimate_size(blocks) for step in steps)
     has_chunks = any(step.is_chunked for step in steps)
-    if size_bytes >= len(blocks) * layout.block_size * VALUE_DTYPE.itemsize:
+    copy_fraction = PACKED_FRACTION if has_chunks and request.accepts_packed_values else 1.0
+    if size_bytes >= copy_fraction * len(blocks) * layout.block_size * VALUE_DTYPE.itemsize:
         return None
     if has_chunks and not request.accepts_chunks:
         return None

@@ -26,6 +26,7 @@ IDLE_PROBE_INTERVAL_S = 10.0
 # A delay between the replicas may have another cause, so the rate has a floor.
 MIN_BYTES_PER_S = 500e3
 MAX_BACKLOG_S = 60.0
+MAX_FLOOR_FRACTION = 0.1  # Of the highest rate, which a backlog of first copies would otherwise reach.
 
 _SO_MEMINFO = 55  # Of Linux. The third counter, SK_MEMINFO_WMEM_ALLOC, covers the packets below TCP.
 _MEMINFO_PREFIX = struct.Struct("3I")
@@ -48,6 +49,11 @@ def has_queued_packets(connection: socket.socket) -> bool:
     except (OSError, ValueError):  # The socket has closed.
         return False
     return bool(_MEMINFO_PREFIX.unpack(counters)[2])
+
+
+def compute_min_fraction(backlog_bytes: float, max_bytes_per_s: float) -> float:
+    backlog_fraction = min(backlog_bytes / MAX_BACKLOG_S / max_bytes_per_s, MAX_FLOOR_FRACTION)
+    return max(backlog_fraction, MIN_BYTES_PER_S / max_bytes_per_s)
 
 
 class ModelTransfer(NamedTuple):
@@ -117,10 +123,8 @@ class LinkPacer:
             started_at_s = time.monotonic()
             delay_s = await self._probe.measure_queue_delay()
             if delay_s is not None:
-                min_bytes_per_s = max(self._peak_backlog_bytes / MAX_BACKLOG_S, MIN_BYTES_PER_S)
-                self._controller.record_delay(
-                    delay_s, self._is_rate_limited, min_bytes_per_s / self._get_max_rate()
-                )
+                min_fraction = compute_min_fraction(self._peak_backlog_bytes, self._get_max_rate())
+                self._controller.record_delay(delay_s, self._is_rate_limited, min_fraction)
             self._is_rate_limited = False
             await asyncio.sleep(started_at_s + PROBE_INTERVAL_S - time.monotonic())
 

@@ -1,5 +1,6 @@
 """Replies to gateways, encoded one chunk at a time."""
 
+import struct
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
@@ -7,6 +8,7 @@ from functools import cached_property
 import msgspec
 
 from joulefed.learning.blocks import Blocks, Values
+from joulefed.learning.packed_values import PackedValues
 from joulefed.learning.steps import StepParts
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.messages import ModelBlocks, ModelStep, Reply, Step
@@ -21,7 +23,9 @@ FIRST_CHUNK_BYTES = RECORD_BYTES - HEADER_BYTES  # With its frame's header, it f
 PUSHES_PER_TURN = 32
 
 _EMPTY_BINARY = encode_message(b"")
-_BIN_32_MARKER = b"\xc6"  # MessagePack: a 32-bit length and that many bytes follow.
+_HEADER_32 = struct.Struct(">BI")  # MessagePack: a marker, and the count of the bytes or items that follow.
+_BIN_32_MARKER = 0xC6
+_ARRAY_32_MARKER = 0xDD
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,12 +59,50 @@ class ModelSelection:
         return len(self.blocks) * int(self.weights[0].nbytes)
 
     def _encode_header(self) -> bytes:
-        """Return the encoding up to the content of `values`, which it moves to the end of the map."""
         reply = ModelBlocks(self.version, b"", self.version_id, len(self.blocks) if self.version_id else 0)
-        fields = msgspec.to_builtins(reply, builtin_types=(bytes,))
-        fields["values"] = fields.pop("values")
-        prefix = encode_message(fields).removesuffix(_EMPTY_BINARY)
-        return prefix + _BIN_32_MARKER + self.estimated_bytes.to_bytes(4)
+        return _encode_until_field(reply, "values") + _HEADER_32.pack(_BIN_32_MARKER, self.estimated_bytes)
+
+
+@dataclass(frozen=True)
+class PackedSelection:
+    """A `ModelBlocks` reply with `packed_values`. Its pieces are shared, and copied only as they are sent."""
+
+    version: int
+    values: PackedValues
+    blocks: range
+    version_id: int
+    is_urgent: bool
+
+    @cached_property
+    def estimated_bytes(self) -> float:
+        return self.values.estimate_size(self.blocks)
+
+    @property
+    def size_bytes(self) -> int:
+        return len(self._encode_header()) + sum(_HEADER_32.size + len(piece) for piece in self._pieces)
+
+    def encode_chunks(self, prefix: bytes = b"") -> Iterator[bytes | memoryview]:
+        prefix += self._encode_header()
+        for piece in self._pieces:
+            yield from split_chunks(prefix + _HEADER_32.pack(_BIN_32_MARKER, len(piece)) + piece, CHUNK_BYTES)
+            prefix = b""
+
+    @cached_property
+    def _pieces(self) -> list[bytes]:
+        return self.values.select_pieces(self.blocks)
+
+    def _encode_header(self) -> bytes:
+        reply = ModelBlocks(self.version, b"", self.version_id, len(self.blocks))
+        return _encode_until_field(reply, "packed_values") + _HEADER_32.pack(
+            _ARRAY_32_MARKER, len(self._pieces)
+        )
+
+
+def _encode_until_field(reply: ModelBlocks, name: str) -> bytes:
+    """Return the encoding up to the value of the field `name`, which it moves to the end of the map."""
+    fields = msgspec.to_builtins(reply, builtin_types=(bytes,))
+    fields.pop(name, None)
+    return encode_message(fields | {name: b""}).removesuffix(_EMPTY_BINARY)
 
 
 @dataclass(frozen=True)
@@ -103,6 +145,6 @@ def measure_steps(steps: Iterable[Step]) -> int:
     return sum(len(step.data) + len(step.buffers) for step in steps)
 
 
-ModelReply = ModelSelection | StepSelection
+ModelReply = ModelSelection | PackedSelection | StepSelection
 ServiceReply = Reply | ModelReply | msgspec.Raw  # A forwarded reply stays encoded.
 ReplyCallback = Callable[[ServiceReply], None]
