@@ -78,7 +78,7 @@ where the load is the number of sensors. A split leaves each child in its parent
 | finished | target | target | the source deletes its copies; a group without partitions is deleted, and its machines are removed |
 
 Without the first step, commits would wait for the target's processes to start. If the target loses its majority while copying, the move returns to the first step. The source is complete until the last,
-so a later command may drop the queue. Copies are limited to 20 MB/s per machine. A worker whose partition has left forwards to the new owner, and sends gateways the new list, until its process next restarts.
+so a later command may drop the queue. A machine copies for at most 30% of the time, like repair. A worker whose partition has left forwards to the new owner, and sends gateways the new list, until its process next restarts.
 
 The source deletes, which no change of members did. That makes two races, and one rule closes both: **a step waits for all replicas of the target, and its swap compares the target's epoch from before their reports.**
 
@@ -101,7 +101,7 @@ Each partition of the voters gets the share of one in a group. Floors are per pa
 
 Both concern the number of gateways, not of machines, and are not built. Revoked serials belong in a blob of partition 0 that `control` names, without the expired ones. A commit compares `control`, so the rule stays
 that a worker answers nothing until it has read the blob of its view. `get_fleet` should take a partition, and return the others' farms and the missing partitions' numbers. Until then,
-`fleet` commands and `cluster backup` fail while a group is down, with the partition in the error.
+`fleet` commands, `audit` and `cluster backup` fail while a group is down, with the partition in the error.
 
 ## Why the promises hold
 

@@ -42,6 +42,7 @@ PURE_PATTERNS = [
     "gateway/round/*.py",
     "supervisor/start_gate/gate.py",
     "supervisor/members/steps.py",
+    "supervisor/members/moves.py",
     "supervisor/speed/rules.py",
 ]
 # All that a pure module may reach outside joulefed.

@@ -218,6 +218,7 @@ async def test_removal_strands_no_enrolled_gateway_that_the_cluster_does_not_kno
     await asyncio.to_thread(run_for_json, "cluster", "init", tmp_path, "--replica=127.0.0.1", "--sensors=4")
     (deployment := Deployment(tmp_path)).enroll_gateways([{"farm_id": "farm", "gateway_id": "g"}])
     client = AsyncMock(**{"remove_replica.side_effect": AssertionError})
+    client.membership = deployment.specification.membership
     client.get_fleet.return_value = Fleet([], [], is_restored=True)
     client.get_replicas.return_value = [
         ReplicaStatus(f"replica-{number}", True, "serving", "", ()) for number in (1, 2, 3)

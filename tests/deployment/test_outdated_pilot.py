@@ -108,7 +108,7 @@ async def test_pilot_grows_only_once_no_gateway_would_trust_its_snapshot(tmp_pat
     async with contextlib.AsyncExitStack() as stack:
         machines = Machines(tmp_path, stack)
         await machines.start_pilot("--sensors=4", f"--parameter-count={MODEL.parameter_count}")
-        add_replica = partial(machines.run_command, "replica", "add", machines._reserve_address())
+        add_replica = partial(machines.run_command, "replica", "add", machines.reserve_address())
         config = load_client_config(machines.copy_bundle("clients/operator/client.toml"))
         operator = await stack.enter_async_context(OperatorClient(config, TIMEOUT_S))
 
@@ -162,7 +162,7 @@ async def test_pilot_with_a_gap_in_its_clock_admits_a_replica_only_once_the_othe
         config = load_client_config(machines.copy_bundle("clients/operator/client.toml"))
         operator = await stack.enter_async_context(OperatorClient(config, TIMEOUT_S))
         for _ in range(2):
-            await machines.run_command("replica", "add", machines._reserve_address())
+            await machines.run_command("replica", "add", machines.reserve_address())
         (
             machines.get_data_directory("replica-1") / "unconfirmed-growth"
         ).touch()  # As a jump of its clock does.
@@ -249,7 +249,7 @@ async def test_first_replica_of_a_grown_pilot_is_replaced_from_its_bundle(tmp_pa
     with contextlib.ExitStack() as stack:
         await (machines := Machines(tmp_path, stack)).start_pilot("--sensors=4", "--parameter-count=1024")
         for _ in range(2):
-            await machines.run_command("replica", "add", machines._reserve_address())
+            await machines.run_command("replica", "add", machines.reserve_address())
         for name in ("replica-2", "replica-3"):
             machines.start_replica(name)
         config = load_client_config(machines.copy_bundle("clients/operator/client.toml"))

@@ -131,7 +131,7 @@ async def test_revoked_operator_stays_refused_and_cannot_complete_a_restore(pilo
 
 
 async def test_restore_alone_revokes_the_other_replicas(pilot, tmp_path):
-    await pilot.run_command("replica", "add", pilot._reserve_address())
+    await pilot.run_command("replica", "add", pilot.reserve_address())
     removed = load_client_config(pilot.get_replica_path("replica-2"))
     await pilot.restore_backup(tmp_path / "backup", "--alone")
     async with create_session(create_client_context(removed.tls)) as session:
@@ -144,7 +144,7 @@ async def test_restore_alone_revokes_the_other_replicas(pilot, tmp_path):
 async def test_restore_alone_follows_the_changes_that_the_replica_missed(pilot, tmp_path):
     await pilot.run_command("cluster", "grow", "--sensors=300000")
     await pilot.run_operator("cluster", "backup", tmp_path / "backup")
-    await pilot.run_command("replica", "add", pilot._reserve_address())
+    await pilot.run_command("replica", "add", pilot.reserve_address())
     unknown = load_client_config(pilot.get_replica_path("replica-2"))
     status = await pilot.restore_backup(
         tmp_path / "backup", "--alone", bundle_directory=tmp_path / "first-bundle"
@@ -155,7 +155,7 @@ async def test_restore_alone_follows_the_changes_that_the_replica_missed(pilot, 
             url = unknown.replicas[0].get_worker_url(0) + ROUNDS_PATH
             assert (await send_http_request(session, url, 60.0))[0] == 403
         await pilot.run_command("certificate", "revoke")
-    assert (await pilot.run_command("replica", "add", pilot._reserve_address()))["name"] == "replica-3"
+    assert (await pilot.run_command("replica", "add", pilot.reserve_address()))["name"] == "replica-3"
 
     # A new authority's replica has missed no change, even if it has the same name and address.
     address = unknown.replicas[0]

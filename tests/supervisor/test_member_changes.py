@@ -81,7 +81,7 @@ async def test_pending_change_of_an_invalid_certificate_has_no_effect(
     )
     identity = get_identity(load_certificates(files.certificate)[0])
     body = msgspec.json.encode(
-        NewReplica("replica-2", HOST, int(stopped_pilot._reserve_address().split(":")[1]))
+        NewReplica("replica-2", HOST, int(stopped_pilot.reserve_address().split(":")[1]))
     )
     detector = ClockGapDetector(config, lambda: config.seed_membership)
     async with _serve_api(driver, detector), create_session(create_client_context(files)) as session:

@@ -26,16 +26,20 @@ class Machines:
         return await asyncio.to_thread(run_for_json, *arguments, "--cluster", self.cluster_directory)
 
     async def start_pilot(self, *init_options):
-        """Create a paused cluster of `replica-1`."""
-        options = (f"--replica={self._reserve_address()}", *init_options)
-        await asyncio.to_thread(run_for_json, "cluster", "init", self.cluster_directory, *options)
-        path = self.get_replica_path("replica-1")
-        save_config(path, replace(load_config(path, ReplicaConfig), start_paused=True))
-        await asyncio.to_thread(run_for_json, "cluster", "bootstrap", "--config", path)
-        self.start_replica("replica-1")
+        await self.start_cluster(1, *init_options)
+
+    async def start_cluster(self, replica_count, *init_options):
+        """Create a paused cluster of `replica-1` and so on."""
+        options = (*(f"--replica={self.reserve_address()}" for _ in range(replica_count)), *init_options)
+        created = await asyncio.to_thread(run_for_json, "cluster", "init", self.cluster_directory, *options)
+        for name in created["replicas"]:
+            path = self.get_replica_path(name)
+            save_config(path, replace(load_config(path, ReplicaConfig), start_paused=True))
+            await asyncio.to_thread(run_for_json, "cluster", "bootstrap", "--config", path)
+            self.start_replica(name)
 
     async def add_replica(self):
-        address = self._reserve_address()
+        address = self.reserve_address()
         registered = await self.run_command("replica", "add", address)
         assert registered["state"] == "registered"
         self.start_replica(registered["name"])
@@ -77,5 +81,5 @@ class Machines:
         with lock_data_directory(self.get_data_directory(name), timeout_s=60.0):
             pass
 
-    def _reserve_address(self):
+    def reserve_address(self):
         return f"{HOST}:{self._stack.enter_context(reserve_ports(HOST))}"

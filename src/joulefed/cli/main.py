@@ -27,10 +27,11 @@ GROUP_HELP = {
     "farm": "Exclude a farm from training, and admit it again.",
     "fleet": "Inspect and export the running fleet.",
     "gateway": "Enroll and run gateways.",
+    "group": "Add and drain groups of replicas.",
     "model": "Add, promote, retire, export and roll back models.",
     "observations": "Manage the scouting results on a gateway.",
     "readings": "Manage the sensors' readings on a gateway.",
-    "replica": "Add and remove replicas.",
+    "replica": "Add, replace and remove replicas.",
     "sensor": "Manage the sensors of a farm.",
 }
 

@@ -145,7 +145,7 @@ class OperatorClient(AsyncClosable):
                 url, started_at_s = replica.get_worker_url(partition), time.monotonic()
                 if started_at_s >= deadline_s and replica.name in attempts.causes:
                     continue
-                if endpoint in (endpoints.ADD_REPLICA, endpoints.REMOVE_REPLICA):
+                if endpoint.result_type is Membership:
                     url = replica.supervisor_url
                 max_timeout_s = max(deadline_s - started_at_s, FIRST_ATTEMPT_TIMEOUT_S)
                 call = partial(
@@ -189,6 +189,23 @@ class OperatorClient(AsyncClosable):
     async def add_replica(self, address: ReplicaAddress) -> Membership:
         """Register a replica. It joins by itself once it runs."""
         return await self.call_endpoint(endpoints.ADD_REPLICA, operator.NewReplica(*astuple(address)))
+
+    async def add_group(self, addresses: Iterable[ReplicaAddress]) -> Membership:
+        """Register a group. Partitions move to it by themselves once its replicas run."""
+        replicas = tuple(operator.NewReplica(*astuple(address)) for address in addresses)
+        return await self.call_endpoint(endpoints.ADD_GROUP, operator.NewGroup(replicas))
+
+    async def drain_group(self, name: str, certificates: Iterable[tuple[str, str]] = ()) -> Membership:
+        """Begin to empty a group, in place of any other move. `certificates` has its names and serials."""
+        return await self.call_endpoint(endpoints.DRAIN_GROUP, operator.GroupDrain(name, tuple(certificates)))
+
+    async def replace_replica(
+        self, name: str, address: ReplicaAddress, certificates: Iterable[tuple[str, str]] = ()
+    ) -> Membership:
+        """Begin to give the place of `name` in its group to `address`, in place of any other move."""
+        successor = operator.NewReplica(*astuple(address))
+        replacement = operator.ReplicaReplacement(name, successor, tuple(certificates))
+        return await self.call_endpoint(endpoints.REPLACE_REPLICA, replacement)
 
     async def list_lagging_replicas(self) -> list[str]:
         """Return the reachable replicas whose supervisor or etcd member may still serve a removed one."""
@@ -368,7 +385,12 @@ class OperatorClient(AsyncClosable):
         count = self.membership.count_tolerated_failures(
             [replica.name for replica in replicas if replica.is_ready]
         )
-        return replace(status, replicas=tuple(replicas), tolerated_failure_count=max(count, 0))
+        return replace(
+            status,
+            replicas=tuple(replicas),
+            tolerated_failure_count=max(count, 0),
+            moves=self.membership.moves,
+        )
 
     async def _wait_for_gap(self) -> ClusterStatus:
         with suppress(JoulefedError):  # Most rounds leave a gap without a hold.

@@ -81,17 +81,26 @@ async def _inspect_replica(
     except (UnavailableError, msgspec.DecodeError) as error:
         return ReplicaStatus(address.name, False, "unreachable", str(error), (), member.state)
     cache.adopt_membership(gate.membership)
-    results = await fetch_worker_health(session, address, cache.membership.list_partitions(address.name))
+    membership = cache.membership
+    partitions = [  # Not those that are still moving to it.
+        partition
+        for partition in membership.list_partitions(address.name)
+        if not membership.find_move(partition)
+        or address.name in membership.select_partition(partition).owner_names
+    ]
+    results = await fetch_worker_health(session, address, partitions)
     errors = [error for error in (gate.disk_error, gate.etcd_error) if error]
     errors += [str(result) for result in results if not isinstance(result, Health)]
     owned = tuple(result.partition for result in results if isinstance(result, Health) and result.is_owner)
+    is_ready = not errors and (bool(partitions) or gate.state == "serving")
     return ReplicaStatus(
-        address.name, not errors, gate.state, gate.detail or "".join(errors[:1]), owned, member.state
+        address.name, is_ready, gate.state, gate.detail or "".join(errors[:1]), owned, member.state
     )
 
 
 def _add_group(replica: ReplicaStatus, membership: Membership) -> ReplicaStatus:
-    group = next((item.name for item in membership.groups if replica.name in item.replica_names), None)
+    groups = (item for item in membership.groups if item.partitions)
+    group = next((item.name for item in groups if replica.name in item.replica_names), None)
     return replace(replica, group=group, is_voter=not membership.is_storage_only(replica.name))
 
 

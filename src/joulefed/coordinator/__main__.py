@@ -41,16 +41,18 @@ GC_ALLOCATION_THRESHOLD = 20_000
 
 
 async def run_workers(
-    config: ReplicaConfig, config_path: Path, partitions: Sequence[int], is_disk_complete: bool
+    config: ReplicaConfig,
+    config_path: Path,
+    partitions: Sequence[int],
+    is_disk_complete: bool,
+    takes_first_port: bool,
 ) -> None:
     """Run one worker for each of the ascending `partitions`. They share a view of the metadata store."""
     async with create_session(create_client_context(config.tls)) as session:
         access, metadata = AccessControl(), open_metadata_store(config)
         members = MemberFollower(config, metadata, access.set_revoked_serials)
-        await retry_until_available(members.read_membership)
-        membership = members.get_membership()
-        config = replace(config, partition_count=membership.partition_count, groups=membership.groups or None)
-        await members.raise_group_epoch(partitions)
+        await retry_until_available(members.raise_group_epochs)
+        config = replace(config, partition_count=members.get_membership().partition_count)
         blobs = {
             partition: ReplicatedBlobStore(config, partition, session, members.get_membership)
             for partition in partitions
@@ -59,8 +61,7 @@ async def run_workers(
         servers = {partition: Server(access, pacer) for partition in partitions}
         for partition, server in servers.items():
             await server.start_listening(config, partition, blobs[partition].get_routes())
-        if partitions[0] == membership.list_partitions(config.name)[0] != 0:
-            # On any replica, gateways ask the port of partition 0 for the time and for the member list.
+        if takes_first_port:
             await servers[partitions[0]].start_listening(config, 0, [])
         polling = asyncio.create_task(members.poll_membership())
         expiry = asyncio.create_task(poll_floors(metadata, blobs))
@@ -85,7 +86,7 @@ async def run_workers(
                 lambda: _list_peers(members.get_membership(), config.name, partitions[0]),
                 lambda: compute_max_rate(tracker.view, config.name, partitions),
             ),
-            members.follow_changes(blobs.values(), _report_copied_generation),
+            members.follow_changes(blobs, _report_copied_generation),
             HeartbeatSender(config, tracker, workers).send_heartbeats(),
             *(_run_worker(worker, servers[worker.index]) for worker in workers),
         )
@@ -138,6 +139,7 @@ def main() -> None:
     parser.add_argument(
         "--complete-disk", action="store_true", help="catch up without the unreachable replicas"
     )
+    parser.add_argument("--first-port", action="store_true", help="also listen on the port of partition 0")
     arguments = parser.parse_args()
     threading.Thread(target=exit_with_supervisor, daemon=True).start()
     raise_open_file_limit()
@@ -147,7 +149,13 @@ def main() -> None:
         config = load_replica_config(arguments.config)
         configure_logging(replica=config.name)
         uvloop.run(
-            run_workers(config, arguments.config, sorted(arguments.partitions), arguments.complete_disk)
+            run_workers(
+                config,
+                arguments.config,
+                sorted(arguments.partitions),
+                arguments.complete_disk,
+                arguments.first_port,
+            )
         )
     except JoulefedError as error:
         sys.exit(f"error: {error}")

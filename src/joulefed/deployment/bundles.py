@@ -181,15 +181,15 @@ class Deployment:
         )
         return load_config(path, AnyConfig) if path.exists() else None
 
-    def record_membership(self, membership: Membership) -> None:
+    def record_membership(self, membership: Membership, zones: dict[str, str] | None = None) -> None:
         """Make the bundles here, and those written later, work with the cluster's current replicas."""
-        seed_fields = get_seed_fields(membership)
+        seed_fields = get_seed_fields(membership) | {"zones": zones or self.specification.zones}
         self.specification = replace(self.specification, **seed_fields)
-        # The file gains no setting, so that the release that created it can still read it.
+        # Without groups, the file gains no setting, so that the release that created it can still read it.
         path = self.directory / SPECIFICATION_FILE_NAME
         with translate_errors(OSError, path):
             fields = msgspec.toml.decode(path.read_text("utf-8-sig"))
-        fields |= {name: value for name, value in seed_fields.items() if value is not None}
+        fields = {name: value for name, value in (fields | seed_fields).items() if value is not None}
         write_output_file(path, msgspec.toml.encode(fields))
         for pattern in ("replicas/*/replica.toml", "clients/*/client.toml"):
             for path in self.directory.glob(pattern):

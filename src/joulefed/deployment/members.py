@@ -51,7 +51,9 @@ async def add_replica(deployment: Deployment, client: OperatorClient, address: R
     }
     if address.name in revoked_names - client.membership.removed_names:  # A restore has forgotten it.
         raise InputError(f"{address.name} was removed from the cluster: choose another name")
-    address = replace(address, name=address.name or _choose_name(client.membership, address, revoked_names))
+    address = replace(
+        address, name=address.name or choose_replica_name(client.membership, address, revoked_names)
+    )
     names = {address.name, *(member.name for member in client.membership.members)}
     bundle_names = {item.name for item in client.membership.addresses}
     bundle_names.update(name for name in names if deployment.get_replica_config_path(name).exists())
@@ -129,11 +131,11 @@ async def follow_change(
         await asyncio.sleep(POLL_INTERVAL_S)
 
 
-def _choose_name(membership: Membership, address: ReplicaAddress, revoked_names: set[str]) -> str:
-    for member in membership.members:
+def choose_replica_name(membership: Membership, address: ReplicaAddress, revoked_names: set[str]) -> str:
+    for member in membership.all_members:
         if (member.address.host, member.address.port) == (address.host, address.port):
             return member.name
-    used_names = membership.removed_names | revoked_names | {member.name for member in membership.members}
+    used_names = membership.removed_names | revoked_names | {member.name for member in membership.all_members}
     names = (f"replica-{number}" for number in itertools.count(len(used_names) + 1))
     return next(name for name in names if name not in used_names)
 

@@ -77,20 +77,20 @@ def choose_batch_interval(sensor_count: int) -> float:
 
 
 def parse_replicas(texts: Sequence[str]) -> tuple[list[ReplicaAddress], dict[str, str]]:
-    """Parse each `[NAME=]HOST[:PORT][@ZONE]`. Return the addresses, and the zones by replica name."""
-    addresses = []
-    zones = {}
-    for number, text in enumerate(texts, start=1):
-        location, has_zone, zone = text.partition("@")
-        address = parse_replica_address(location, f"replica-{number}")
-        addresses.append(address)
-        if has_zone:
-            if not re.match(REPLICA_NAME_PATTERN, zone):
-                raise InputError(
-                    f"the zone of {address.name} must have 1 to 64 letters, digits, hyphens and underscores"
-                )
-            zones[address.name] = zone
-    return addresses, zones
+    """Return the addresses of a new cluster, and the zones by replica name."""
+    locations = [parse_location(text, f"replica-{number}") for number, text in enumerate(texts, start=1)]
+    return [address for address, _ in locations], {address.name: zone for address, zone in locations if zone}
+
+
+def parse_location(text: str, default_name: str) -> tuple[ReplicaAddress, str | None]:
+    """Parse `[NAME=]HOST[:PORT][@ZONE]`."""
+    address_text, has_zone, zone = text.partition("@")
+    address = parse_replica_address(address_text, default_name)
+    if has_zone and not re.match(REPLICA_NAME_PATTERN, zone):
+        raise InputError(
+            f"the zone of {address.host} must have 1 to 64 letters, digits, hyphens and underscores"
+        )
+    return address, zone or None
 
 
 def parse_replica_address(text: str, default_name: str) -> ReplicaAddress:

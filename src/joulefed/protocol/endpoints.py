@@ -72,6 +72,9 @@ RELEASE = Endpoint("POST", "/v1/farms/release", operator.FarmChoice, operator.Cl
 # Served by the supervisors. Each returns the member list after the first step.
 ADD_REPLICA = Endpoint("POST", "/v1/replicas/add", operator.NewReplica, Membership)
 REMOVE_REPLICA = Endpoint("POST", "/v1/replicas/remove", operator.ReplicaRemoval, Membership)
+REPLACE_REPLICA = Endpoint("POST", "/v1/replicas/replace", operator.ReplicaReplacement, Membership)
+ADD_GROUP = Endpoint("POST", "/v1/groups/add", operator.NewGroup, Membership)
+DRAIN_GROUP = Endpoint("POST", "/v1/groups/drain", operator.GroupDrain, Membership)
 
 # Between replicas; the owner of a partition answers them.
 PARTITION_FLEET = Endpoint("GET", "/v1/peer/fleet", operator.Parameters, operator.Fleet)

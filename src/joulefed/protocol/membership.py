@@ -103,6 +103,13 @@ class Move(msgspec.Struct, frozen=True):
     target: Name | None  # A group, or else the voters.
     is_copying: bool = False
 
+    @property
+    def description(self) -> str:
+        step = "copying" if self.is_copying else "preparing"
+        return (
+            f"partitions {' '.join(map(str, self.partitions))} move to {self.target or 'the voters'} ({step})"
+        )
+
 
 class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
     """The value of the metadata key `members`: where the replicas are, and how many partitions they have."""
@@ -155,6 +162,10 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
     def changing_member(self) -> Member | None:
         settled_states = (MemberState.REGISTERED, MemberState.ACTIVE)
         return next((member for member in self.members if member.state not in settled_states), None)
+
+    @property
+    def is_changing_groups(self) -> bool:
+        return bool(self.moves) or not all(group.partitions for group in self.groups)
 
     @property
     def can_be_outgrown(self) -> bool:

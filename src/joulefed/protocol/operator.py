@@ -8,7 +8,14 @@ from msgspec import Meta
 
 from joulefed.protocol.fields import Count, Counter, Name, NonNegative
 from joulefed.protocol.hyperparameters import Hyperparameters
-from joulefed.protocol.membership import MAX_PORT, REPLICA_NAME_PATTERN, MemberState, PartitionCount
+from joulefed.protocol.membership import (
+    MAX_PORT,
+    REPLICA_NAME_PATTERN,
+    MemberState,
+    Move,
+    PartitionCount,
+    ReplicaAddress,
+)
 from joulefed.protocol.models import (
     DEFAULT_LABEL_KIND,
     DEFAULT_MODEL_ID,
@@ -166,17 +173,38 @@ class ReplicaChoice(Parameters, frozen=True):
     name: Name
 
 
+ReplicaSerial = Annotated[str, Meta(pattern=r"^[1-9a-f][0-9a-f]{0,39}\Z")]
+# The name and the serial number of each certificate of the replicas that may leave.
+ReplicaCertificates = Annotated[tuple[tuple[Name, ReplicaSerial], ...], Meta(max_length=300)]
+
+
 class ReplicaRemoval(ReplicaChoice, frozen=True):
     # Of its certificates, which are refused once it has left.
-    serials: Annotated[
-        tuple[Annotated[str, Meta(pattern=r"^[1-9a-f][0-9a-f]{0,39}\Z")], ...], Meta(max_length=100)
-    ] = ()
+    serials: Annotated[tuple[ReplicaSerial, ...], Meta(max_length=100)] = ()
 
 
 class NewReplica(Parameters, frozen=True):
     name: Annotated[str, Meta(pattern=REPLICA_NAME_PATTERN)]
     host: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]{1,253}\Z")]
     port: Annotated[int, Meta(ge=1, le=MAX_PORT)]
+
+    @property
+    def address(self) -> ReplicaAddress:
+        return ReplicaAddress(self.name, self.host, self.port)
+
+
+class NewGroup(Parameters, frozen=True):
+    replicas: tuple[NewReplica, ...]
+
+
+class GroupDrain(Parameters, frozen=True):
+    name: Name
+    certificates: ReplicaCertificates = ()
+
+
+class ReplicaReplacement(ReplicaChoice, frozen=True):
+    successor: NewReplica
+    certificates: ReplicaCertificates = ()
 
 
 class Result(msgspec.Struct, frozen=True):
@@ -412,6 +440,7 @@ class ClusterStatus(Result, frozen=True, kw_only=True):
     model: ModelSettings
     replicas: tuple[ReplicaStatus, ...] = ()  # Filled by the client, which asks each replica.
     tolerated_failure_count: int | None = None  # Likewise: how many more of them can fail.
+    moves: tuple[Move, ...] = ()  # Likewise. The first is in progress.
     awaits_revocations: bool = False  # After a restore: only the status is served until they are resent.
     quarantined_farm_ids: tuple[str, ...] = ()
     warning: str | None = None  # Why the open round is likely to be abandoned.

@@ -26,6 +26,7 @@ from joulefed.storage.refs import FILE_NAME_PATTERN, LOG_KINDS, PAYLOAD_KINDS, B
 
 FORMAT_MARKER = "format-1"
 TEMPORARY_SUFFIX = ".partial"
+DISCARDED_INFIX = "-discarded-"
 # ext4 and XFS report a bad checksum as EBADMSG, and a bad structure as EUCLEAN, which only Linux has.
 DAMAGE_ERROR_NAMES = ("ENOTDIR", "ELOOP", "EIO", "EBADMSG", "EUCLEAN")
 
@@ -52,6 +53,18 @@ def parse_file_name(partition: int, round_id: int, file_name: str) -> BlobRef:
     """Return the reference for `file_name`, which matches `FILE_NAME_PATTERN`."""
     kind, _, digest = file_name.partition(".")
     return BlobRef(partition, BlobKind(kind), round_id, digest)
+
+
+def discard_partition(data_directory: Path, partition: int) -> None:
+    """Make the blobs of `partition` disappear at one instant. `delete_discarded` then frees their space."""
+    directory = data_directory / "blobs" / str(partition)
+    with suppress(FileNotFoundError):
+        directory.rename(f"{directory}{DISCARDED_INFIX}{time.time_ns()}")
+
+
+def delete_discarded(data_directory: Path) -> None:
+    for directory in data_directory.glob(f"blobs/*{DISCARDED_INFIX}*"):
+        shutil.rmtree(directory, ignore_errors=True)
 
 
 class LocalBlobStore:
@@ -164,6 +177,11 @@ class LocalBlobStore:
             self.corrupt_refs.discard(parse_file_name(self.partition, round_id, os.path.basename(path)))
         with self._directory_lock, suppress(OSError):
             (self._directory / str(round_id)).rmdir()
+
+    def discard_blobs(self) -> None:
+        with self._directory_lock:
+            discard_partition(self._data_directory, self.partition)
+        self.corrupt_refs.clear()
 
     def delete_temporary_files(self) -> None:
         """Delete what a crash left of unfinished writes. Only the writer calls this, before it writes."""

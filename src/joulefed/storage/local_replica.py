@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from joulefed.errors import UnavailableError
+from joulefed.errors import UnavailableError, translate_errors
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.storage.backlog import Backlog
 from joulefed.storage.blobs import BlobPermissionError, LocalBlobStore, compute_digest
@@ -95,6 +95,13 @@ class LocalReplica:
         if kinds := {kind for kind, floor in self._retention_floors.items() if round_id < floor}:
             await _run_in_thread(self._write_executor, lambda: self._store.delete_blobs(round_id, kinds))
         await self.measure_round(round_id)
+
+    def discard_blobs(self) -> None:
+        """See `blobs.discard_partition`. It blocks, so that no rename can outlive a cancellation."""
+        with translate_errors(OSError, "the local disk failed", UnavailableError):
+            self._store.discard_blobs()
+        self.round_sizes.clear()
+        self._log_bytes = 0
 
     async def measure_round(self, round_id: int) -> None:
         """Set the round's entry in `round_sizes` from the files on disk."""

@@ -138,6 +138,14 @@ class PeerSet:
         """Return the list of the partition's own replicas."""
         return self._get_cluster_membership().select_partition(self._partition)
 
+    def is_moving_here(self) -> bool:
+        is_moving = self._get_cluster_membership().find_move(self._partition) is not None
+        return is_moving and self._own_name not in self.get_membership().owner_names
+
+    def has_moved_away(self) -> bool:
+        has_groups = bool(self._get_cluster_membership().groups)
+        return has_groups and self.get_membership().find_member(self._own_name) is None
+
     def count_colocated_partitions(self) -> int:
         return len(self._get_cluster_membership().list_colocated_partitions(self._partition))
 

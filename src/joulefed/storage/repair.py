@@ -126,6 +126,8 @@ class Repairer:
         return time.monotonic() < self._postponed_at_s + MAX_ROUND_DELAY_S
 
     def _get_peers(self) -> list[PeerReplica]:
+        if self._peer_set.has_moved_away():
+            return []
         return self._peer_set.get_peers()[::-1]  # The likely owner is the busiest.
 
     async def _copy_needed_blobs(self, needs_every_name: bool) -> None:
@@ -266,7 +268,8 @@ class Repairer:
             return
 
         def is_throttled() -> bool:
-            return not is_urgent or time.monotonic() < self._throttled_until_s
+            is_deferrable = not is_urgent or self._peer_set.is_moving_here()
+            return is_deferrable or time.monotonic() < self._throttled_until_s
 
         async def copy_remaining_blobs() -> None:
             while missing_refs:

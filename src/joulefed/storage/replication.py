@@ -14,7 +14,7 @@ from joulefed.errors import UnavailableError
 from joulefed.protocol.membership import Membership
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.runtime.timeouts import limit_wait
-from joulefed.storage.blobs import LocalBlobStore
+from joulefed.storage.blobs import LocalBlobStore, delete_discarded
 from joulefed.storage.disk_space import DiskSpace
 from joulefed.storage.hedging import Replica, collect_results, read_with_hedging
 from joulefed.storage.local_replica import LocalReplica, compute_digest_async
@@ -43,6 +43,7 @@ class ReplicatedBlobStore:
         """`get_membership` must return a list at least as new as the `epoch` that a commit compares."""
         disk = LocalBlobStore(config.data_directory, partition)
         disk.delete_temporary_files()
+        self._data_directory = config.data_directory
         self._local = LocalReplica(config.name, disk)
         self._get_membership = get_membership or cache(lambda: config.seed_membership)
         self._get_peer_set = cache(
@@ -108,6 +109,13 @@ class ReplicatedBlobStore:
     async def copy_for_new_list(self) -> None:
         """Retry until this replica holds each blob that lacks a majority of the new list without it."""
         await self._repairer.copy_for_new_list()
+
+    async def delete_if_moved(self) -> None:
+        """Delete this replica's blobs if the partition has left it."""
+        if self._peer_set.has_moved_away():
+            self._local.discard_blobs()
+            self._written_sizes.clear()
+            await asyncio.to_thread(delete_discarded, self._data_directory)
 
     async def run_repair(self, is_round_active: Callable[[], bool] = lambda: False) -> None:
         """Fetch missing blobs and replace corrupt ones until cancelled."""

@@ -5,7 +5,8 @@ import os
 import socket
 import sys
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
+from contextlib import suppress
 from pathlib import Path
 
 import structlog
@@ -29,15 +30,18 @@ ALLOCATOR_SETTINGS = {
 logger = structlog.get_logger()
 
 
-def assign_partitions(config: ReplicaConfig, membership: Membership) -> list[list[int]]:
-    """Return each process's partitions.
+def assign_partitions(
+    config: ReplicaConfig, membership: Membership, running: Collection[int] = ()
+) -> list[list[int]]:
+    """Return the partitions of each process to start, given those that are `running`.
 
     A process serves only once all of its partitions have caught up. So none has partitions of two groups, or
     a group without its majority would stop the other.
     """
     by_group: defaultdict[Group | None, list[int]] = defaultdict(list)
     for partition in membership.list_partitions(config.name):
-        by_group[membership.find_group(partition)].append(partition)
+        if partition not in running:
+            by_group[membership.find_group(partition)].append(partition)
     return [
         process_partitions
         for partitions in by_group.values()
@@ -51,6 +55,9 @@ def _divide_partitions(
     """Balance the processes of one group, with all replicas up and after any peer has failed."""
     process_count = min(config.worker_process_count or count_cores(), len(partitions))
     names = sorted({config.name, *membership.select_partition(partitions[0]).owner_names})
+    move = membership.find_move(partitions[0])
+    if move is not None and config.name not in membership.select_partition(partitions[0]).owner_names:
+        names = sorted(address.name for address in membership.list_target_replicas(move))
 
     def get_succession(partition: int) -> tuple[int, str]:
         ranking = rank_replicas(names, partition, membership.partition_count)
@@ -68,44 +75,83 @@ class WorkerGroup:
         # A process exits when its socket closes. It writes a line with each generation that it has copied.
         self._sockets: dict[asyncio.subprocess.Process, socket.socket] = {}
         self._copied_generations: dict[asyncio.subprocess.Process, int] = {}
+        self._partitions: set[int] = set()  # Of the processes. A worker outlives its partition's move.
+        self._started_generation = -1  # The last list for which every worker has been started.
+        self._membership = config.seed_membership
+        self._membership_changed = asyncio.Event()
 
     @property
     def copied_generation(self) -> int:
         """The last member list for which every worker has fetched the blobs that it lacked; else -1."""
-        return min(self._copied_generations.values(), default=-1)
+        return min([self._started_generation, *self._copied_generations.values()])
 
-    async def start(self, membership: Membership, is_disk_complete: bool) -> None:
-        for partitions in assign_partitions(self._config, membership):
+    def adopt_membership(self, membership: Membership) -> None:
+        self._membership = membership
+        self._membership_changed.set()
+
+    async def run_until_exit(self, is_disk_complete: bool, on_caught_up: Callable[[], None]) -> Signal:
+        """Start the workers, and later those of the partitions that move here. Return when any exits."""
+        partition_count = self._membership.partition_count
+        readers: list[asyncio.Task[None]] = []
+        has_exited = asyncio.Event()
+
+        async def read_reports(process: asyncio.subprocess.Process) -> None:
+            with suppress(ConnectionError):
+                while lines := await asyncio.get_running_loop().sock_recv(self._sockets[process], 4096):
+                    self._copied_generations[process] = int(lines.split()[-1])
+                    if self.copied_generation >= 0:
+                        on_caught_up()
+            await process.wait()
+            has_exited.set()
+
+        async def start_workers() -> None:
+            while True:
+                self._membership_changed.clear()
+                current = self._membership
+                if current.partition_count == partition_count:  # After a split, all workers start again.
+                    for process in await self._start_processes(current, is_disk_complete):
+                        readers.append(asyncio.create_task(read_reports(process)))
+                    self._started_generation = current.generation
+                await self._membership_changed.wait()
+
+        try:
+            await wait_for_first(start_workers(), has_exited.wait())
+        finally:
+            for reader in readers:
+                reader.cancel()
+        logger.error("worker_exited", exit_codes=[process.returncode for process in self._sockets])
+        return Signal.WORKER_EXITED
+
+    async def stop(self) -> None:
+        self._started_generation = -1
+        self._copied_generations.clear()
+        self._partitions.clear()
+        await asyncio.gather(*map(stop_process, self._sockets))
+        while self._sockets:
+            self._sockets.popitem()[1].close()
+
+    async def _start_processes(
+        self, membership: Membership, is_disk_complete: bool
+    ) -> list[asyncio.subprocess.Process]:
+        processes = []
+        for partitions in assign_partitions(self._config, membership, self._partitions):
+            options = ["--complete-disk"] if is_disk_complete else []
+            # On any replica, gateways ask the port of partition 0 for the time and for the member list.
+            if not self._partitions and membership.is_storage_only(self._config.name):
+                options.append("--first-port")
+            self._partitions.update(partitions)
             own_socket, worker_socket = socket.socketpair()
             own_socket.setblocking(False)
             with worker_socket:
                 process = await asyncio.create_subprocess_exec(
                     *self._command,
                     *map(str, partitions),
-                    *(["--complete-disk"] if is_disk_complete else []),
+                    *options,
                     env={**ALLOCATOR_SETTINGS, **os.environ},
                     stdin=worker_socket.fileno(),
                     pass_fds=[self._lock_descriptor],
                     preexec_fn=set_parent_death_signal,
                 )
             self._sockets[process], self._copied_generations[process] = own_socket, -1
-
-    async def stop(self) -> None:
-        self._copied_generations.clear()
-        await asyncio.gather(*map(stop_process, self._sockets))
-        while self._sockets:
-            self._sockets.popitem()[1].close()
-
-    async def wait_for_exit(self, on_caught_up: Callable[[], None]) -> Signal:
-        """Follow the workers' reports until any worker exits."""
-
-        async def read_reports(process: asyncio.subprocess.Process) -> None:
-            while lines := await asyncio.get_running_loop().sock_recv(self._sockets[process], 4096):
-                self._copied_generations[process] = int(lines.split()[-1])
-                if self.copied_generation >= 0:
-                    on_caught_up()
-            await process.wait()
-
-        await wait_for_first(*map(read_reports, self._sockets))
-        logger.error("worker_exited", exit_codes=[process.returncode for process in self._sockets])
-        return Signal.WORKER_EXITED
+            processes.append(process)
+        return processes

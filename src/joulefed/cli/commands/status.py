@@ -51,6 +51,8 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
         print(f"warning  {status.warning}")
     for description in describe_lost_groups(status.replicas).values():
         print(f"warning  {description}")
+    for move in status.moves[:1]:
+        print(f"moving   {move.description}")
     print(f"next     {_describe_schedule(status)}")
     if len(status.models) > 1:
         for model in status.list_active_models():

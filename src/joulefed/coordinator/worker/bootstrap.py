@@ -55,7 +55,8 @@ async def load_first_snapshot(
                 )
         await asyncio.sleep(RETRY_INTERVAL_S)
     view = parse_view(snapshot)
-    if (view.membership.groups if view.membership else ()) != (config.groups or ()):
+    stored = view.membership
+    if (stored is None or stored.generation == 0) and (stored.groups if stored else None) != config.groups:
         raise InputError("the groups in the configuration differ from the cluster's")
     stored_count = view.control.partition_count
     if stored_count != config.partition_count:

@@ -3,17 +3,18 @@
 While a member is COPYING or DRAINING, each new blob reaches a majority of the new list, but earlier blobs
 may lack one. Each process of the new list copies those, and reports the generation to its supervisor. The
 change goes on once a majority of that list has reported (`supervisor/members/steps.py`).
+A move works the same way, and its source then deletes the blobs (`supervisor/members/moves.py`).
 """
 
 import asyncio
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from typing import NoReturn
 
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.log.records import CONTROL_KEY, Control, decode_stored
 from joulefed.coordinator.worker.views import ViewTracker
-from joulefed.errors import InputError, UnavailableError
+from joulefed.errors import UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.membership import Membership
 from joulefed.runtime.retries import retry_until_available
@@ -23,8 +24,8 @@ from joulefed.storage.factory import list_etcd_urls
 from joulefed.storage.metadata import (
     MEMBERS_KEY,
     MetadataStore,
-    get_epoch_key,
     increment_epoch,
+    list_group_epoch_keys,
     parse_membership,
 )
 from joulefed.storage.replication import ReplicatedBlobStore
@@ -58,18 +59,17 @@ class MemberFollower:
         serials = decode_stored(entry.value, Control).revoked_serials if entry else frozenset()
         self._set_revoked_serials(serials, self._polled)
 
-    async def raise_group_epoch(self, partitions: Collection[int]) -> None:
-        """Fail each commit that may have counted a copy on an earlier disk. Call this before the catch-up.
+    async def raise_group_epochs(self) -> None:
+        """Fail each swap that may have counted on an earlier disk, and read the list for the catch-up.
 
-        The start gate has done the same for the partitions of the voters.
+        The start gate has raised the epoch of the voters.
         """
-        membership = self.get_membership()
-        groups = set(map(membership.find_group, partitions))
-        if len(groups) > 1 or not set(partitions) <= set(membership.list_partitions(self._config.name)):
-            raise InputError(f"the cluster's groups do not give {self._config.name} partitions={partitions}")
-        group = groups.pop()
-        if group is not None:
-            await retry_until_available(lambda: increment_epoch(self._store, get_epoch_key(group)))
+        await self.read_membership()
+        keys = list_group_epoch_keys(self._polled, self._config.name)
+        for key in keys:
+            await increment_epoch(self._store, key)
+        if keys:
+            await self.read_membership()  # A move may have ended before its target's epoch changed.
 
     async def poll_membership(self) -> NoReturn:
         while True:
@@ -78,24 +78,27 @@ class MemberFollower:
                 await self.read_membership()
 
     async def follow_changes(
-        self, blob_stores: Collection[ReplicatedBlobStore], report_copied: Callable[[int], None]
+        self, blob_stores: Mapping[int, ReplicatedBlobStore], report_copied: Callable[[int], None]
     ) -> NoReturn:
-        """For each generation with two lists, copy the blobs that the new one needs, and report it."""
+        """Adapt the blobs, whose stores are given by partition, to each generation, and then report it."""
         assert self.tracker is not None
         while True:
             view, membership = self.tracker.view, self.get_membership()
             if isinstance(self._store, EtcdStore):
                 self._store.set_urls(list_etcd_urls(self._config, membership))
-            old_list, new_list = membership.storage_lists
-            if old_list != new_list and self._config.name in new_list:
-                copying = _copy_blobs(blob_stores, membership, report_copied)
-                await wait_for_first(self.tracker.wait_for_change(view, MEMBERS_KEY), copying)
+            adapting = self._adapt_blobs(blob_stores, membership, report_copied)
+            await wait_for_first(self.tracker.wait_for_change(view, MEMBERS_KEY), adapting)
             await self.tracker.wait_for_change(view, MEMBERS_KEY)
 
-
-async def _copy_blobs(
-    stores: Collection[ReplicatedBlobStore], membership: Membership, report_copied: Callable[[int], None]
-) -> None:
-    for store in stores:  # One partition at a time leaves the open round most of the process.
-        await store.copy_for_new_list()
-    report_copied(membership.generation)
+    async def _adapt_blobs(
+        self,
+        stores: Mapping[int, ReplicatedBlobStore],
+        membership: Membership,
+        report_copied: Callable[[int], None],
+    ) -> None:
+        for partition, store in stores.items():  # One at a time leaves the open round most of the process.
+            await retry_until_available(store.delete_if_moved)
+            old_list, new_list = membership.select_partition(partition).storage_lists
+            if old_list != new_list and self._config.name in new_list:
+                await store.copy_for_new_list()
+        report_copied(membership.generation)

@@ -253,6 +253,8 @@ class Worker:
             if self._takeover.is_warm_standby(view, self.membership.owner_names):
                 with suppress(UnavailableError):
                     await self._replay_to_head(view)
+            elif self.config.name not in self.membership.owner_names:
+                self._partition = None  # After a move, this worker only forwards.
             await self.tracker.wait_for_change(view, self._head_key, HEARTBEAT_REQUEST_KEY)
 
     async def _claim_head(self, view: View) -> LogWriter | None:

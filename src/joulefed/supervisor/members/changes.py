@@ -1,8 +1,8 @@
-"""The I/O of a change of members: the operator's two requests, and the steps that follow them."""
+"""The I/O of a change of members: the operator's requests, and the steps that follow them."""
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from functools import partial
 from http import HTTPStatus
 from typing import Any, NoReturn
@@ -19,18 +19,20 @@ from joulefed.coordinator.api.preconditions import (
     read_generation,
     require_connection,
 )
-from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, Control, decode_stored
+from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, Control, decode_stored, parse_view
 from joulefed.errors import InputError, UnavailableError, translate_errors
-from joulefed.protocol.endpoints import ADD_REPLICA, REMOVE_REPLICA, Endpoint
+from joulefed.protocol import endpoints
+from joulefed.protocol.endpoints import Endpoint
 from joulefed.protocol.identity import Role
-from joulefed.protocol.membership import Membership, ReplicaAddress
-from joulefed.protocol.operator import NewReplica, ReplicaRemoval
+from joulefed.protocol.membership import Membership
+from joulefed.protocol.operator import GroupDrain, NewGroup, NewReplica, ReplicaRemoval, ReplicaReplacement
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.metadata import Snapshot, parse_membership, swap_membership
 from joulefed.storage.pilot_marker import MAX_CLOCK_GAP_S, ClockGapDetector, compute_clock_offset
 from joulefed.supervisor.etcd.admin import remove_etcd_member, require_current_majority, take_leadership_from
 from joulefed.supervisor.etcd.executable import find_etcd
-from joulefed.supervisor.members import steps
+from joulefed.supervisor.members import moves, steps
+from joulefed.supervisor.members.mover import Mover
 from joulefed.supervisor.start_gate.api import GateApi
 from joulefed.supervisor.start_gate.client import PeerStatuses
 from joulefed.supervisor.start_gate.driver import GateDriver
@@ -41,23 +43,43 @@ STEP_INTERVAL_S = 0.5
 GAP_DETAIL = "after a gap in its clock, this machine could be a resumed snapshot, so no replica joins yet"
 
 
+def _add_certificates(
+    membership: Membership, following: Membership, certificates: Iterable[tuple[str, str]]
+) -> Membership:
+    """Return `following`, unless it is `membership`, with the certificates that a removal will revoke."""
+    if following is membership:
+        return membership
+    return replace(following, certificates=membership.certificates.union(certificates))
+
+
 class MemberChanges:
     def __init__(self, driver: GateDriver, api: GateApi, detector: ClockGapDetector) -> None:
         self._driver = driver
         self._api = api
         self._detector = detector
+        self._mover = Mover(driver)
 
     def get_routes(self) -> list[web.RouteDef]:
+        builders: dict[Endpoint[Any, Membership], Callable[[Membership, Any], Awaitable[Membership]]] = {
+            endpoints.ADD_REPLICA: self._build_addition,
+            endpoints.REMOVE_REPLICA: self._build_removal,
+            endpoints.REPLACE_REPLICA: self._build_replacement,
+            endpoints.ADD_GROUP: self._build_group_addition,
+            endpoints.DRAIN_GROUP: self._build_drain,
+        }
         return [
-            web.post(ADD_REPLICA.path, partial(self._handle_request, ADD_REPLICA, self._build_addition)),
-            web.post(REMOVE_REPLICA.path, partial(self._handle_request, REMOVE_REPLICA, self._build_removal)),
+            web.post(endpoint.path, partial(self._handle_request, endpoint, build_successor))
+            for endpoint, build_successor in builders.items()
         ]
 
     async def run_steps(self) -> NoReturn:
         while True:
             await asyncio.sleep(STEP_INTERVAL_S)
             membership = self._driver.membership
-            if len(membership.owner_names) == len(membership.members):
+            if membership.is_changing_groups:
+                with contextlib.suppress(UnavailableError):
+                    await self._mover.take_step(*await self._read_membership())
+            elif len(membership.owner_names) == len(membership.members):
                 self._clear_gap_detail()
                 self._driver.membership_changed.clear()
                 await self._driver.membership_changed.wait()
@@ -110,7 +132,6 @@ class MemberChanges:
                 return outdated_reply
             if decode_stored(snapshot[CONTROL_KEY].value, Control).awaits_revocations:
                 return build_error_response(RevocationsPendingError(), HTTPStatus.LOCKED)
-            steps.require_no_groups(membership)
             following = await build_successor(membership, parameters)  # It can take seconds.
             control = (await self._driver.read_metadata())[CONTROL_KEY]
             require_unrevoked(sender, decode_stored(control.value, Control).revoked_serials)
@@ -127,15 +148,35 @@ class MemberChanges:
         return web.json_response(body=msgspec.json.encode(following))
 
     async def _build_addition(self, membership: Membership, replica: NewReplica) -> Membership:
+        steps.require_no_groups(membership)
         with translate_errors(InputError, f"{self._driver.config.name} needs etcd before it can have a peer"):
             await asyncio.to_thread(find_etcd, self._driver.config.etcd_executable)
-        return steps.register_member(membership, ReplicaAddress(replica.name, replica.host, replica.port))
+        return steps.register_member(membership, replica.address)
 
     async def _build_removal(self, membership: Membership, removal: ReplicaRemoval) -> Membership:
+        steps.require_no_groups(membership)
         statuses = await self._collect_statuses(membership)
         following = steps.begin_removal(membership, removal.name, statuses.reports)
-        certificates = membership.certificates | {(removal.name, serial) for serial in removal.serials}
-        return membership if following is membership else replace(following, certificates=certificates)
+        return _add_certificates(
+            membership, following, ((removal.name, serial) for serial in removal.serials)
+        )
+
+    async def _build_replacement(self, membership: Membership, replacement: ReplicaReplacement) -> Membership:
+        following = moves.replace_replica(membership, replacement.name, replacement.successor.address)
+        return _add_certificates(membership, following, replacement.certificates)
+
+    async def _build_group_addition(self, membership: Membership, group: NewGroup) -> Membership:
+        addresses = [replica.address for replica in group.replicas]
+        return moves.add_group(membership, addresses, self._list_loads(membership))
+
+    async def _build_drain(self, membership: Membership, drain: GroupDrain) -> Membership:
+        following = moves.drain_group(membership, drain.name, self._list_loads(membership))
+        return _add_certificates(membership, following, drain.certificates)
+
+    def _list_loads(self, membership: Membership) -> list[int]:
+        """Return each partition's sensors, plus one, so that empty partitions spread too."""
+        heads = parse_view(self._driver.snapshot).heads
+        return [1 + head.sensor_count for head in heads[: membership.partition_count]]
 
     async def _read_membership(self) -> tuple[Snapshot, Membership]:
         driver = self._driver

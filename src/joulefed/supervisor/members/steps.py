@@ -37,8 +37,8 @@ Reports = Mapping[str, MemberReport]
 def require_no_groups(membership: Membership) -> None:
     if membership.groups:
         raise InputError(
-            "the replicas of a cluster with groups cannot be added or removed: to replace a machine, start "
-            "the new one with the same bundle and address, and an empty data directory"
+            "the voters of a cluster with groups cannot be added or removed: "
+            "use `joulefed group add`, `group drain` or `replica replace`"
         )
 
 

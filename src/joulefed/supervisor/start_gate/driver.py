@@ -12,6 +12,7 @@ A pilot has no peer to compare its disk with, so it permits its own start, unles
 import asyncio
 import contextlib
 import secrets
+import threading
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
@@ -30,6 +31,7 @@ from joulefed.runtime.file_identity import is_file_copy, write_identity_file
 from joulefed.runtime.retries import RETRY_INTERVAL_S, Backoff, retry_until_available
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.runtime.timeouts import wait_for_tick
+from joulefed.storage.blobs import delete_discarded, discard_partition
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.factory import SQLITE_FILE_NAME
 from joulefed.storage.metadata import (
@@ -159,6 +161,7 @@ class GateDriver(ABC):
             # The holders of a peer's tokens were a majority of the earlier list.
             self.state = replace(self.state, stop_tokens=frozenset())
             self.membership_changed.set()
+            self._workers.adopt_membership(self.membership)
             states = {member.name: member.state.value for member in self.membership.members}
             logger.info("members_changed", generation=self.membership.generation, members=states)
         if self.config.name in self.membership.removed_names:
@@ -255,13 +258,24 @@ class GateDriver(ABC):
     async def _supervise_workers(self) -> Signal:
         """Run the workers until one exits, or the partition count changes."""
         partition_count = self.membership.partition_count
-        await self._workers.start(self.membership, self.state.is_disk_complete)
+        self._discard_moved_partitions()
+        self._workers.adopt_membership(self.membership)
         return await wait_for_first(
-            self._workers.wait_for_exit(self._record_complete_disk),
+            self._workers.run_until_exit(self.state.is_disk_complete, self._record_complete_disk),
             self._follow_metadata(partition_count),
             self._probe_disk(),
             self._adopt_confirmation(),
         )
+
+    def _discard_moved_partitions(self) -> None:
+        """Those that have left while no worker ran. The bundle's list alone could be outdated."""
+        membership, directory = self.membership, self.config.data_directory
+        if membership.groups and parse_membership(self.snapshot) == membership:
+            for partition in set(range(membership.partition_count)).difference(
+                membership.list_partitions(self.config.name)
+            ):
+                discard_partition(directory, partition)
+            threading.Thread(target=delete_discarded, args=[directory], daemon=True).start()
 
     async def _adopt_confirmation(self) -> NoReturn:
         """A request that confirms one replica confirms all, and so does a peer that has kept running."""

@@ -16,7 +16,7 @@ from joulefed.config import ReplicaConfig
 from joulefed.errors import UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.runtime.fsync import replace_file
-from joulefed.runtime.retries import RETRY_INTERVAL_S
+from joulefed.runtime.retries import RETRY_INTERVAL_S, retry_until_available
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.factory import open_etcd_store
@@ -44,6 +44,7 @@ class StorageGateDriver(GateDriver):
                 return Signal.START_GRANTED
             case Phase.STARTING | Phase.JOINING:
                 await self._connect_to_voters()
+                await retry_until_available(self.read_metadata)
                 await asyncio.to_thread(self._bind_blobs_to_cluster)
                 return Signal.CAUGHT_UP
             case Phase.SERVING:

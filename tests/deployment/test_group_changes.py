@@ -1,0 +1,85 @@
+"""`group add`, `replica replace` and `group drain`, on real replicas."""
+
+import contextlib
+
+import pytest
+
+from joulefed.audit.auditor import audit_cluster
+from joulefed.cli.connection import load_client_config
+from joulefed.client.gateway import GatewayClient
+from joulefed.client.operator import OperatorClient
+from joulefed.config import ReplicaConfig, load_config
+from joulefed.deployment.bundles import Deployment
+from joulefed.errors import InputError
+from joulefed.protocol.codec import compute_partition
+from joulefed.protocol.messages import Declare
+from joulefed.protocol.outcomes import LabelPolicy
+from joulefed.supervisor.start_gate.gate import Phase
+from tests.deployment.test_members import check_receipt, wait_for_phase
+from tests.support.live_cluster import SENSOR_IDS, publish_round
+from tests.support.machines import Machines
+from tests.support.messages import CONNECT, GATEWAY_PROFILE, MODEL, build_check_ins
+from tests.support.waiting import wait_until
+
+FARM_ID = "hillside"
+
+
+async def test_a_cluster_of_three_gains_a_group_replaces_a_lost_replica_and_drains_the_group(tmp_path):
+    assert compute_partition(FARM_ID, 2) == 1
+    async with contextlib.AsyncExitStack() as stack:
+        machines = Machines(tmp_path, stack)
+        await machines.start_cluster(
+            3, "--sensors=8", "--partitions=2", f"--parameter-count={MODEL.parameter_count}"
+        )
+        await machines.run_command("gateway", "enroll", f"--farm={FARM_ID}", "--gateway=g")
+        operator_config = load_client_config(machines.copy_bundle("clients/operator/client.toml"))
+        gateway_config = load_client_config(machines.copy_bundle(f"gateways/{FARM_ID}/g/gateway.toml"))
+        operator = await stack.enter_async_context(OperatorClient(operator_config, timeout_s=60.0))
+        gateway = await stack.enter_async_context(GatewayClient(gateway_config, FARM_ID))
+        connection_number = (await gateway.send_request(CONNECT)).connection_number
+        await gateway.send_request(Declare(connection_number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED))
+        await gateway.send_request(build_check_ins(SENSOR_IDS))
+        saved = await publish_round(operator, gateway)
+
+        def list_holders():
+            return sorted(path.parts[-4] for path in tmp_path.glob("replica-*/data/blobs/1"))
+
+        addresses = [machines.reserve_address() for _ in range(3)]
+        added = await machines.run_command("group", "add", *addresses)
+        assert (added["group"], list(added["replicas"])) == (
+            "group-1",
+            ["replica-4", "replica-5", "replica-6"],
+        )
+        with pytest.raises(InputError, match="still moving"):
+            await machines.run_command("group", "add", *(f"127.0.0.1:{port}" for port in (100, 200, 300)))
+        await publish_round(operator, gateway)  # The move waits for the new replicas, and rounds do not.
+        for name in added["replicas"]:
+            machines.start_replica(name)
+        assert await machines.run_command("group", "add", *addresses, "--wait") == added | {"partitions": [1]}
+        await wait_until(lambda: list_holders() == ["replica-4", "replica-5", "replica-6"])
+        await publish_round(operator, gateway)
+        await check_receipt(gateway, *saved)
+
+        machines.kill_replica("replica-5")
+        address = machines.reserve_address()
+        assert list((await machines.run_command("replica", "replace", "replica-5", address))["replicas"]) == [
+            "replica-7"
+        ]
+        machines.start_replica("replica-7")
+        replaced = await machines.run_command("replica", "replace", "replica-5", address, "--wait")
+        assert (replaced["group"], replaced["partitions"]) == ("group-2", [1])
+        machines.start_replica("replica-5")
+        await wait_for_phase(
+            load_config(machines.get_replica_path("replica-5"), ReplicaConfig), Phase.REMOVED
+        )
+        await publish_round(operator, gateway)
+
+        drained = await machines.run_command("group", "drain", "group-2")
+        assert drained["removed_replicas"] == ["replica-4", "replica-6", "replica-7"]
+        for name in drained["removed_replicas"]:
+            machines.kill_replica(name)
+        await publish_round(operator, gateway)
+        await check_receipt(gateway, *saved)
+        assert Deployment(machines.cluster_directory).specification.groups is None
+        report = await audit_cluster(operator_config)
+        assert (report.violations, report.recomputed_count) == ([], 5)
