@@ -19,13 +19,14 @@ from msgspec.structs import replace
 sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
 
 from tests.faults.injection.planted_bugs import PLANTED_BUGS
-from tests.faults.kinds import CLUSTER_KINDS, ETCD_KINDS, MEMBER_KINDS
+from tests.faults.kinds import CLUSTER_KINDS, ETCD_KINDS, GROUP_KINDS, MEMBER_KINDS
 from tests.faults.runner import Result, run_schedule
 from tests.faults.schedules import (
     add_cohorts,
     add_dense_batches,
     add_dithering,
     add_model_changes,
+    create_group_schedule,
     create_schedule,
 )
 from tests.faults.workload.core_bugs import CORE_BUGS
@@ -35,7 +36,8 @@ def run_seed(seed: int, options: argparse.Namespace) -> Result:
     """Run one schedule. Only a failed one keeps its directory, with the logs and the history."""
     structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.WARNING))
     directory = options.output_directory / f"seed-{seed}"
-    schedule = create_schedule(seed, options.kinds, options.replicas)
+    create = create_group_schedule if options.replicas >= 6 else create_schedule
+    schedule = create(seed, options.kinds, options.replicas)
     if options.models:
         schedule = add_model_changes(schedule)
     setup = replace(schedule.setup, uses_disk_images=options.disk_images, planted_bug=options.planted_bug)
@@ -75,11 +77,11 @@ def main() -> None:
     parser.add_argument(
         "--kinds",
         nargs="+",
-        choices=CLUSTER_KINDS + ETCD_KINDS + MEMBER_KINDS,
+        choices=CLUSTER_KINDS + ETCD_KINDS + MEMBER_KINDS + GROUP_KINDS,
         metavar="KIND",
         help="default: all",
     )
-    parser.add_argument("--replicas", type=int, choices=(3, 5), default=3)
+    parser.add_argument("--replicas", type=int, choices=(3, 5, 6, 9), default=3, help="6 and 9 form groups")
     parser.add_argument("--parallel", type=int, default=1, help="schedules at once; each uses two cores")
     parser.add_argument("--disk-images", action="store_true", help="one ext4 image per disk; needs root")
     parser.add_argument("--dense", action="store_true", help="dense batches, whose payloads expire")

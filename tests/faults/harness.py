@@ -20,11 +20,12 @@ from joulefed.deployment.local import LocalCluster
 from joulefed.errors import UnavailableError
 from joulefed.gateway.round.core import RoundCore
 from joulefed.protocol.identity import Role
+from joulefed.protocol.membership import Membership
 from joulefed.protocol.messages import RoundChanged, RoundStatus
 from joulefed.protocol.outcomes import PolicyName, RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from tests.faults.devices.farm import DEVICE_TRAINER, DeviceFarm
-from tests.faults.history import History, RoundOutcome
+from tests.faults.history import History, MemberList, RoundOutcome
 from tests.faults.injection.disk import Disk
 from tests.faults.injection.image_disk import ImageDisk
 from tests.faults.injection.network import (
@@ -76,6 +77,15 @@ class Setup(msgspec.Struct, frozen=True):
     @property
     def disk_type(self) -> type[Disk]:
         return ImageDisk if self.uses_disk_images else Disk
+
+
+def get_zone(name: str) -> str:
+    return f"zone-{int(name.removeprefix('replica-')) % 3}"
+
+
+def describe_partitions(membership: Membership, requested_at_s: float) -> MemberList:
+    lists = [membership.select_partition(index).owner_names for index in range(membership.partition_count)]
+    return MemberList([], requested_at_s, partition_names=lists)
 
 
 class ProxiedCluster(LocalCluster):
@@ -138,6 +148,11 @@ class Harness:
         with (self.cluster.directory / "events.log").open("a") as file:
             wall_time = f"{time.strftime('%H:%M:%S')}.{int(time.time() % 1 * 1000):03d}"
             print(f"{wall_time} {time.monotonic():.3f} {text}", file=file)
+
+    def get_round_id(self) -> int:
+        """Return the newest round of which a gateway has heard."""
+        statuses = (gateway.status for gateway in self.fleet.context.gateways.values())
+        return max((status.round_id for status in statuses if status), default=0)
 
     def find_leader(self) -> Replica:
         return self.find_owner(0)
@@ -264,6 +279,7 @@ async def open_harness(directory: Path, setup: Setup) -> AsyncIterator[Harness]:
         replica_count=setup.replica_count,
         partition_count=setup.partition_count,
         model=model,
+        zones={f"replica-{number}": get_zone(str(number)) for number in range(1, setup.replica_count + 1)},
         start_paused=True,
         time_scale=setup.time_scale,
         listen_host=BACKEND_HOST if setup.uses_proxies else None,
@@ -273,6 +289,10 @@ async def open_harness(directory: Path, setup: Setup) -> AsyncIterator[Harness]:
     history = History(
         settings, model.layout, setup.time_scale, setup.replica_count, may_expire=bool(setup.retention_s)
     )
+    if cluster.seed_membership.groups:
+        history.member_lists.append(
+            replace(describe_partitions(cluster.seed_membership, 0.0), completed_at_s=0.0)
+        )
     harness = Harness(cluster, history, setup)
     async with contextlib.AsyncExitStack() as stack:
         stack.callback(lambda: [replica.disk.close() for replica in harness.machines.values()])

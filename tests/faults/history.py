@@ -45,6 +45,7 @@ class ModelPart(msgspec.Struct):
     quorum: int
     update_count: int
     source_version: int | None = None
+    abandon_reason: str | None = None
 
 
 class RoundOutcome(msgspec.Struct):
@@ -60,6 +61,7 @@ class RoundOutcome(msgspec.Struct):
     assigned_count: int = 0
     kind: RoundKind = RoundKind.TRAINING
     models: list[ModelPart] = []  # Empty until a model is added.
+    abandon_reason: str | None = None
 
 
 class AddedModel(msgspec.Struct):
@@ -102,6 +104,7 @@ class MemberList(msgspec.Struct):
     requested_at_s: float = 0.0
     completed_at_s: float = float("inf")
     payload_round_id: int = 0  # By then, the batches of earlier rounds may have expired for lack of space.
+    partition_names: list[list[str]] = []  # With groups, by partition, in place of `names`.
 
 
 class Pause(msgspec.Struct):
@@ -192,6 +195,7 @@ class History(msgspec.Struct):
     # By replica and batch marker: when an fsync of a file that contains the marker first returned.
     sync_times_s: dict[str, dict[bytes, float]] = {}
     member_lists: list[MemberList] = []  # After each change. The first members are `replica_count` replicas.
+    outage_round_ids: set[int] = set()  # In these, a group may have been without its majority.
     may_expire: bool = False  # Whether retention can delete a round during the run.
     requested_rollbacks: list[int] = []  # The source version of each.
     confirmed_rollbacks: list[int] = []

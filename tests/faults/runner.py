@@ -18,7 +18,7 @@ from tests.faults.checker import check_history
 from tests.faults.checker.evidence import Violation
 from tests.faults.harness import Harness, open_harness
 from tests.faults.history import History, load_history, save_history
-from tests.faults.kinds import CLUSTER_KINDS, FAULT_KINDS, MEMBER_KINDS
+from tests.faults.kinds import CLUSTER_KINDS, FAULT_KINDS, GROUP_KINDS, MEMBER_KINDS, OUTAGE_KINDS
 from tests.faults.kinds.fault import Fault
 from tests.faults.schedules import Schedule
 from tests.faults.triggers import wait_for_trigger
@@ -121,6 +121,9 @@ def count_outcomes(history: History) -> Counter:
         for part in outcome.models[1:]
         if part.phase
     )
+    counts["rounds.updates_unavailable"] = sum(
+        item.abandon_reason == "updates_unavailable" for item in history.rounds
+    )
     counts["rollbacks.confirmed"] = len(history.confirmed_rollbacks)
     counts["requests.revoked"] = len(history.revoked_exchanges)
     farm_gateway_ids = defaultdict(set)
@@ -175,12 +178,16 @@ async def publish_first_round(harness: Harness, device_transports: Sequence[str]
 
 async def _inject_faults(harness: Harness, schedule: Schedule) -> None:
     async def inject_fault(kind: str, fault: Fault) -> None:
+        first_round_id = harness.get_round_id()
         await FAULT_KINDS[kind](fault)
+        if harness.operator.membership.groups and (kind in OUTAGE_KINDS or not is_sequential):
+            harness.history.outage_round_ids.update(range(first_round_id, harness.get_round_id() + 2))
         harness.log_event(f"healed: {kind} on {fault.target.name}")
 
     tasks = []
     # A change of the members includes several faults, one after another.
-    heal_timeout_s = STAGE_TIMEOUT_S * (2 if any(step.kind in MEMBER_KINDS for step in schedule.steps) else 1)
+    has_changes = any(step.kind in MEMBER_KINDS + GROUP_KINDS for step in schedule.steps)
+    heal_timeout_s = STAGE_TIMEOUT_S * (2 if has_changes else 1)
     is_sequential = all(step.next_after_s is None for step in schedule.steps if step.kind in CLUSTER_KINDS)
     try:
         steps = [*schedule.staging_steps, *schedule.steps]

@@ -10,7 +10,14 @@ from msgspec.structs import replace
 
 from joulefed.protocol.outcomes import PolicyName
 from tests.faults.harness import Setup
-from tests.faults.kinds import CLUSTER_KINDS, ETCD_KINDS, GATEWAY_KINDS, MEMBER_KINDS, REPLICATED_KINDS
+from tests.faults.kinds import (
+    CLUSTER_KINDS,
+    ETCD_KINDS,
+    GATEWAY_KINDS,
+    GROUP_KINDS,
+    MEMBER_KINDS,
+    REPLICATED_KINDS,
+)
 from tests.faults.kinds.restores import FAULT_KINDS as RESTORES
 from tests.faults.triggers import Trigger
 from tests.faults.workload.fleet import FleetShape
@@ -49,6 +56,23 @@ _STAGING_KINDS = (
     "fill_disk",
     "erase_disk",
     "restore_old_disk",
+)
+# Those of `CLUSTER_KINDS` that assume neither an etcd member nor every partition on their target.
+_GROUP_NEUTRAL_KINDS = (
+    *_STAGING_KINDS,
+    "kill_replica_repeatedly",
+    "kill_two_replicas",
+    "kill_all_replicas",
+    "kill_process",
+    "pause_process",
+    "erase_disk_and_kill_repeatedly",
+    "isolate_replica",
+    "cut_one_link",
+    "block_inbound",
+    "block_outbound",
+    "block_blob_traffic",
+    "delay_swaps",
+    "lose_peer_replies",
 )
 
 
@@ -159,6 +183,45 @@ def create_schedule(seed: int, chosen_kinds: list[str] | None = None, replica_co
             replace(setup, deadline_s=QUICK_SETUP.deadline_s), steps, recovers_without_operator=False
         )
     return _add_staging(schedule, kinds) if seed // 3 % 2 else schedule
+
+
+def create_group_schedule(seed: int, chosen_kinds: list[str] | None, replica_count: int) -> Schedule:
+    """Two kinds of `GROUP_KINDS`, which the seeds take in turn, precede three other faults.
+
+    With `chosen_kinds`, the schedule has only those, in their order.
+    """
+    generator = random.Random(f"{seed}/groups")
+    setup = Setup(
+        seed=seed,
+        replica_count=replica_count,
+        partition_count=replica_count // 3 + generator.randint(3, 4),
+        deadline_s=1500.0,  # Twice as many processes share the cores.
+        replica_overrides={"worker_process_count": 1},
+        fleet=FleetShape(sensor_count=240, farm_count=10),
+        max_inline_sums_bytes=generator.choice((0, SINGLE_UPDATE_SUMS_BYTES)),
+    )
+    triggers = (Trigger.SEGMENT_WRITTEN, Trigger.MODEL_WRITTEN, *_ROUND_TRIGGERS, Trigger.UPLOAD_PEAK)
+
+    def create_step(kind: str, next_after_s: float | None = None) -> Step:
+        return Step(
+            kind,
+            generator.choice(triggers),
+            generator.uniform(0.1, 5.0),
+            generator.random() < 0.7,
+            next_after_s,
+        )
+
+    if chosen_kinds:
+        return Schedule(setup, list(map(create_step, chosen_kinds)), recovers_without_operator=False)
+    are_overlapping = generator.random() < 0.5
+    steps = [
+        create_step(kind, generator.uniform(0.4, 3.0) if are_overlapping else None)
+        for kind in generator.sample(_GROUP_NEUTRAL_KINDS, 3)
+    ]
+    kinds = [GROUP_KINDS[seed % len(GROUP_KINDS)], generator.choice(GROUP_KINDS[:3])]
+    # The changes come last, because the other kinds choose among the first groups.
+    kinds.sort(key=GROUP_KINDS.index)
+    return Schedule(setup, [*map(create_step, kinds), *steps], recovers_without_operator=False)
 
 
 def _choose_member_changes(setup: Setup, generator: random.Random) -> tuple[Setup, list[str]]:

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
+from blake3 import blake3
 
 from joulefed.protocol.messages import Batch, Expired, Retry
 from joulefed.protocol.operator import RoundKind
@@ -21,7 +22,7 @@ _MIN_DITHERED_VALUE_COUNT = 2**15
 
 
 def check_majority_sync(evidence: Evidence) -> Iterator[Violation]:
-    """An fsync of a marked batch's payload returned on a majority of the members of the time.
+    """An fsync of a marked batch's payload returned on a majority of its farm's replicas of the time.
 
     That holds when its acknowledgement arrives, and again whenever a change of the members completes.
     """
@@ -29,6 +30,7 @@ def check_majority_sync(evidence: Evidence) -> Iterator[Violation]:
     lists = [MemberList(list(history.sync_times_s)[: history.replica_count], 0.0, 0.0), *history.member_lists]
     ends_s = [*(item.completed_at_s for item in lists[1:]), float("inf")]
     for upload in evidence.acknowledged:
+        farm_id = upload.attempts[0].farm_id
         for marker in find_markers(upload.batch.sums)[:1]:
             times_s = {
                 name: times_s.get(marker, float("inf")) for name, times_s in history.sync_times_s.items()
@@ -38,7 +40,9 @@ def check_majority_sync(evidence: Evidence) -> Iterator[Violation]:
                 for item, end_s in zip(lists, ends_s, strict=True)
                 if item.requested_at_s < upload.acknowledged_at_s and upload.attempts[0].sent_at_s < end_s
             ]
-            if not any(_is_on_majority(item, times_s, upload.acknowledged_at_s) for item in possible):
+            if not any(
+                _is_on_majority(item, farm_id, times_s, upload.acknowledged_at_s) for item in possible
+            ):
                 detail = (
                     f"{upload} was acknowledged at {upload.acknowledged_at_s:.3f}, and synced at {times_s}"
                 )
@@ -49,15 +53,17 @@ def check_majority_sync(evidence: Evidence) -> Iterator[Violation]:
                     is_due
                     and upload.batch.round_id >= item.payload_round_id
                     and not evidence.may_expire(upload.batch, item.completed_at_s)
-                    and not _is_on_majority(item, times_s, item.completed_at_s)
+                    and not _is_on_majority(item, farm_id, times_s, item.completed_at_s)
                 ):
                     yield Violation(
                         "saved.no_majority_after_change", f"{upload} is synced at {times_s}, in {item}"
                     )
 
 
-def _is_on_majority(members: MemberList, sync_times_s: dict[str, float], time_s: float) -> bool:
-    return 2 * sum(sync_times_s[name] < time_s for name in members.names) > len(members.names)
+def _is_on_majority(members: MemberList, farm_id: str, sync_times_s: dict[str, float], time_s: float) -> bool:
+    lists = members.partition_names or [members.names]
+    names = lists[int.from_bytes(blake3(farm_id.encode()).digest(8), "little") % len(lists)]
+    return 2 * sum(sync_times_s[name] < time_s for name in names) > len(names)
 
 
 def check_receipts(evidence: Evidence) -> Iterator[Violation]:

@@ -22,7 +22,10 @@ from tests.faults.history import Exchange, History
 
 
 def check_quorums(evidence: Evidence) -> Iterator[Violation]:
-    """A round is published if and only if its acknowledged updates reach its quorum."""
+    """A round is published if and only if its acknowledged updates reach its quorum.
+
+    The exception is a round during which a group may have lost its majority, if the cluster says so.
+    """
     settings = evidence.history.settings
     for outcome in evidence.history.rounds:
         if outcome.round_id == 0 or outcome.source_version is not None:
@@ -36,7 +39,10 @@ def check_quorums(evidence: Evidence) -> Iterator[Violation]:
                 yield Violation("whole.below_quorum", detail)
             if update_count != outcome.update_count:
                 yield Violation("whole.wrong_update_count", detail)
-        elif update_count >= outcome.quorum:
+        elif update_count >= outcome.quorum and not (
+            outcome.abandon_reason == "updates_unavailable"
+            and outcome.round_id in evidence.history.outage_round_ids
+        ):
             yield Violation("whole.quorum_abandoned", detail)
 
 

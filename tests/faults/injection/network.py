@@ -18,7 +18,7 @@ from msgspec.structs import force_setattr, replace
 
 from joulefed.config import ClientConfig, ReplicaAddress
 from joulefed.membership_cache import MembershipCache
-from joulefed.protocol.membership import Membership
+from joulefed.protocol.membership import Group, Membership
 from tests.faults.injection.sockets import find_socket_inode
 
 BACKEND_HOST = "127.0.0.2"
@@ -70,7 +70,8 @@ class Rule:
 
 def route_as_client(config: ClientConfig, group: int = OPERATOR_GROUP) -> ClientConfig:
     """Return `config` with the proxies' ports for clients, which need no search for the sending process."""
-    return replace(config, replicas=tuple(_shift_ports(address, group) for address in config.replicas))
+    replicas = tuple(_shift_ports(address, group) for address in config.replicas)
+    return replace(config, replicas=replicas, groups=_shift_groups(config.groups or (), group) or None)
 
 
 def route_learned_addresses() -> contextlib.AbstractContextManager:
@@ -85,9 +86,17 @@ def route_learned_addresses() -> contextlib.AbstractContextManager:
                 replace(item, address=_shift_ports(item.address, group)) for item in membership.members
             )
             force_setattr(membership, "members", tuple(members))  # The caller goes on using this object.
+            force_setattr(membership, "groups", _shift_groups(membership.groups, group))
         return original(cache, membership)
 
     return mock.patch.object(MembershipCache, "adopt_membership", adopt_membership)
+
+
+def _shift_groups(replica_groups: tuple[Group, ...], group: int) -> tuple[Group, ...]:
+    return tuple(
+        replace(item, replicas=tuple(_shift_ports(address, group) for address in item.replicas))
+        for item in replica_groups
+    )
 
 
 def _shift_ports(address: ReplicaAddress, group: int) -> ReplicaAddress:

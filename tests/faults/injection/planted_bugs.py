@@ -1,13 +1,16 @@
 """Bugs that the hooks plant in a replica's processes, to show that the checker reports them."""
 
 import asyncio
+import contextlib
 
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.writer import LogWriter
 from joulefed.coordinator.state import check_ins
 from joulefed.coordinator.state.batches import BatchValidator
+from joulefed.coordinator.worker.sums_collector import SumsCollector
 from joulefed.coordinator.worker.views import ViewTracker
+from joulefed.errors import UnavailableError
 from joulefed.planner.ledger.batteries import BatteryTable
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.protocol.outcomes import RefusalReason, RoundPhase
@@ -109,6 +112,17 @@ def skip_copying_for_new_members() -> None:
         await asyncio.Event().wait()  # Background repair would hide the bug, because a test has few blobs.
 
 
+def publish_without_lost_group() -> None:
+    @wrap_method(SumsCollector)
+    async def collect_until_deadline(original, collector, view, segments, farm_count):
+        readable_segments = []
+        for ref in segments:
+            with contextlib.suppress(UnavailableError):
+                await collector._read_blob(ref)
+                readable_segments.append(ref)
+        return await original(collector, view, readable_segments, farm_count)
+
+
 PLANTED_BUGS = {
     function.__name__: function
     for function in (
@@ -123,5 +137,6 @@ PLANTED_BUGS = {
         release_handed_over_charges,
         forget_jobs_of_cells,
         skip_copying_for_new_members,
+        publish_without_lost_group,
     )
 }

@@ -34,7 +34,7 @@ async def add_replica(fault: Fault) -> None:
     harness.replicas[replica.name] = replica
     replica.start()
     await _interrupt_each_step(fault, replica, MemberState.ACTIVE)
-    await _complete_change(fault, change)
+    await complete_change(fault, change)
     await harness.wait_until_ready(*harness.replicas)
     with replica.keep_paused():
         await asyncio.to_thread(replica.disk.save_copy)
@@ -52,7 +52,7 @@ async def remove_replica(fault: Fault) -> None:
     await retry_until_available(lambda: harness.operator.remove_replica(replica.name))
     await _interrupt_each_step(fault, replica, None)
     harness.replicas.pop(replica.name, None)
-    await _complete_change(fault, change)
+    await complete_change(fault, change)
     await harness.wait_until_ready(*harness.replicas)
 
 
@@ -70,9 +70,9 @@ async def grow_partitions(fault: Fault) -> None:
     async with asyncio.TaskGroup() as group:
         group.create_task(retry_until_available(lambda: operator.grow_partitions(partition_count)))
         await harness.wait_for_status(RoundPhase.PUBLISHED, RoundPhase.ABANDONED)
-        await _interrupt_change(fault, "growing")
+        await interrupt_change(fault, "growing")
     await asyncio.sleep(fault.generator.uniform(0, 3))
-    await _interrupt_change(fault, "grown")
+    await interrupt_change(fault, "grown")
     await harness.wait_until_ready(*harness.replicas)
 
 
@@ -106,7 +106,7 @@ async def return_to_pilot(fault: Fault) -> None:
         await processes.start_in_random_order(fault, [item for item in members if item is not pilot])
 
 
-async def _complete_change(fault: Fault, change: MemberList) -> None:
+async def complete_change(fault: Fault, change: MemberList) -> None:
     change.completed_at_s = time.monotonic()
     if fault.harness.has_small_quota:
         view = await retry_until_available(RemoteLog(fault.harness.operator).read_view)
@@ -124,11 +124,11 @@ async def _interrupt_each_step(fault: Fault, replica: Replica, last_state: Membe
                 await retry_until_available(lambda: harness.operator.remove_replica(replica.name))
         elif state not in seen_states:
             seen_states.add(state)
-            await _interrupt_change(fault, state or "removed", replica)
+            await interrupt_change(fault, state or "removed", replica)
         await asyncio.sleep(_POLL_INTERVAL_S)
 
 
-async def _interrupt_change(fault: Fault, step: str, *candidates: Replica) -> None:
+async def interrupt_change(fault: Fault, step: str, *candidates: Replica) -> None:
     """The change may pass its next steps during this fault, so some steps get none."""
     harness, generator = fault.harness, fault.generator
     if generator.random() < UNINTERRUPTED_PROBABILITY:
