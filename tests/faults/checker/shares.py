@@ -5,8 +5,8 @@ from collections import Counter
 from collections.abc import Iterator
 
 from joulefed.protocol.messages import Connect, Connected, Declare, Declared
-from joulefed.protocol.outcomes import RoundPhase
-from tests.faults.checker.evidence import Evidence, Violation
+from joulefed.protocol.outcomes import Mode, RoundPhase
+from tests.faults.checker.evidence import Evidence, Report, Violation
 from tests.faults.checker.liveness import find_served_gateways, list_eligible_reports
 
 
@@ -30,17 +30,24 @@ def check_farm_counts(evidence: Evidence) -> Iterator[Violation]:
 
 
 def check_job_shares(evidence: Evidence) -> Iterator[Violation]:
-    """A farm exceeds its share of the quorum only if the other farms lack a quorum of eligible sensors."""
+    """A farm exceeds its share of a model's quorum only if the other farms lack enough eligible sensors."""
     history = evidence.history
     counts = Counter()
     for upload in evidence.acknowledged:
-        counts[upload.batch.round_id, upload.attempts[0].farm_id] += len(upload.batch.members)
-    for (round_id, farm_id), update_count in counts.items():
+        batch = upload.batch
+        counts[batch.round_id, batch.model_id, upload.attempts[0].farm_id] += len(batch.members)
+    for (round_id, model_id, farm_id), update_count in counts.items():
         outcome = evidence.rounds.get(round_id)
-        if outcome is None or update_count <= outcome.quorum / 3:
+        if outcome is None:
+            continue
+        quorum = next((part.quorum for part in outcome.models if part.model_id == model_id), outcome.quorum)
+        if update_count <= quorum / 3:
             continue
         farm_count = min(outcome.farm_count, _count_farms_at_last_assignment(evidence, round_id, farm_id))
-        if farm_count < 3 or update_count <= 2 / farm_count * outcome.quorum:
+        gateway_farms = _find_training_gateways(evidence, round_id, model_id) if model_id else {}
+        if model_id:
+            farm_count = min(farm_count, len(set(gateway_farms.values())))
+        if farm_count < 3 or update_count <= 2 / farm_count * quorum:
             continue
         exchanges = [reports[0].exchange for reports in evidence.open_round_reports[round_id].values()]
         start_s = min(exchange.sent_at_s for exchange in exchanges)
@@ -51,15 +58,51 @@ def check_job_shares(evidence: Evidence) -> Iterator[Violation]:
             history, start_s, end_s
         ):
             continue
-        other_count = sum(
-            exchange.farm_id != farm_id and not history.is_excluded(exchange.farm_id, start_s, end_s)
-            for _, _, exchange in list_eligible_reports(evidence, round_id)
+        others = [
+            report
+            for report in list_eligible_reports(evidence, round_id)
+            if report.exchange.farm_id != farm_id
+            and not history.is_excluded(report.exchange.farm_id, start_s, end_s)
+        ]
+        other_count = len(others)
+        if model_id:
+            others = [report for report in others if report.exchange.gateway_id in gateway_farms]
+            other_count = _count_unused_offloads(evidence, round_id, others, end_s)
+        if other_count >= (quorum if model_id else outcome.quorum):
+            subject = f"{farm_id} has {update_count} updates of model {model_id} in {outcome}"
+            yield Violation("share.jobs_exceeded", f"{subject}, beside {other_count} eligible sensors")
+
+
+def _find_training_gateways(evidence: Evidence, round_id: int, model_id: int) -> dict[str, str]:
+    """Return the farm of each gateway that could certainly train an added model throughout the round."""
+    history = evidence.history
+    gateway_ids = {
+        job.gateway_id for job in history.told_jobs if (job.round_id, job.model_id) == (round_id, model_id)
+    }
+    return {
+        exchange.gateway_id: exchange.farm_id
+        for exchange in history.select_exchanges(Declare, Declared)
+        if exchange.gateway_id in gateway_ids
+        and exchange.reply.status.round_id < round_id
+        and any(item.model_id == model_id for item in exchange.request.models)
+    }
+
+
+def _count_unused_offloads(evidence: Evidence, round_id: int, reports: list[Report], end_s: float) -> int:
+    """Count the sensors of `reports` that had no job, and for which their gateway had a free slot."""
+    idle_counts = Counter(
+        exchange.gateway_id
+        for check_in, _, exchange in reports
+        if round_id not in evidence.jobs[check_in.sensor_id]
+    )
+    count = 0
+    for gateway_id, idle_count in idle_counts.items():
+        capacity = min(item.capacity for item in evidence.list_gateway_profiles(gateway_id, round_id, end_s))
+        used_count = sum(
+            job.decision.mode == Mode.OFFLOAD for job in evidence.list_jobs(gateway_id, round_id)
         )
-        if other_count >= outcome.quorum:
-            detail = (
-                f"{farm_id} has {update_count} updates in {outcome}, beside {other_count} eligible sensors"
-            )
-            yield Violation("share.jobs_exceeded", detail)
+        count += max(min(idle_count, capacity - used_count), 0)
+    return count
 
 
 def _count_farms_at_last_assignment(evidence: Evidence, round_id: int, farm_id: str) -> int:
