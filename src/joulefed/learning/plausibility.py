@@ -162,7 +162,9 @@ def _find_stuck_rows(readings: Readings, channel: int, limits: ChannelRange) -> 
 
 def _find_stuck_values(times_s: Times, values: Values, limits: ChannelRange) -> Mask:
     is_change = values[1:] != values[:-1]
-    if len(values) - np.count_nonzero(is_change) < STUCK_ROW_COUNT:
+    repeats = np.flatnonzero(~is_change)
+    step = STUCK_ROW_COUNT - 2  # From the first to the last repeat of the shortest stuck run.
+    if not (repeats[step:] - repeats[:-step] == step).any():
         return np.zeros(len(values), np.bool_)
     starts = np.flatnonzero(np.append(True, is_change))
     row_counts = np.diff(starts, append=len(values))

@@ -6,8 +6,9 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from joulefed.gateway.jobs.screening import mask_faulty_values, read_screened_windows
+from joulefed.gateway.jobs.screening import WindowCache, mask_faulty_values, read_screened_windows
 from joulefed.gateway.store import readings as readings_module
+from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.gateway.store.placements import Placement
 from joulefed.gateway.store.readings import ReadingsStore
@@ -60,3 +61,41 @@ def test_windows_of_a_working_sensor_take_one_query(tmp_path):
         rows = read_screened_windows(DiseaseTrainer, store, PLACEMENT, START_S + DAY_S * np.arange(7, 100, 7))
         assert len(rows.times_s) == 14 * 97
         assert store._read_chunks.call_count == 1
+
+
+def test_cached_windows_follow_every_change_of_the_stored_rows(tmp_path):
+    readings = draw_readings(np.random.default_rng(2), 3600, fault_count=10)
+    times_s = START_S + DAY_S * np.arange(7, 100, 7)
+    cache = WindowCache()
+    read_windows = partial(read_screened_windows, DiseaseTrainer, placement=PLACEMENT, times_s=times_s)
+
+    def create_row(index):
+        return Readings(times_s[index : index + 1] - 1, np.full((1, 2), 33, np.float32))
+
+    with (
+        ReadingsStore(tmp_path, DiseaseTrainer.channel_names, 2**26) as store,
+        ReadingsStore(tmp_path, DiseaseTrainer.channel_names, 2**26) as importer,
+    ):
+        for change_rows in (
+            lambda: store.import_readings({"s": readings}),
+            lambda: importer.import_readings({"s": create_row(2)}),
+            lambda: store.queue_readings("s", create_row(5)),
+            store.flush_queue,
+            lambda: importer.delete_readings({"s": create_row(2)}),
+        ):
+            change_rows()
+            np.testing.assert_equal(read_windows(store, cache=cache), read_windows(store))
+        store.read_days = Mock(wraps=store.read_days)
+        read_windows(store, cache=cache)
+        assert not store.read_days.called
+
+
+def test_windows_of_a_failed_read_are_not_cached(tmp_path, monkeypatch):
+    read_windows = partial(read_screened_windows, DiseaseTrainer, cache=WindowCache())
+    times_s = np.array([START_S + 7 * DAY_S])
+    with ReadingsStore(tmp_path, DiseaseTrainer.channel_names, 2**26) as store:
+        store.import_readings({"s": draw_readings(np.random.default_rng(1), 3600, fault_count=0)})
+        with monkeypatch.context() as patch:
+            patch.setattr(readings_module, "_select_chunks", Mock(side_effect=StorageError("I/O error")))
+            assert len(read_windows(store, PLACEMENT, times_s).times_s) == 0
+        assert len(read_windows(store, PLACEMENT, times_s).times_s) == 25

@@ -9,7 +9,7 @@ import structlog
 
 from joulefed.client.versions import CachedModel
 from joulefed.gateway.jobs.plot_failures import PlotFailures, describe_failure
-from joulefed.gateway.jobs.screening import mask_faulty_values, read_screened_windows
+from joulefed.gateway.jobs.screening import WindowCache, mask_faulty_values, read_screened_windows
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.gateway.store.placements import list_placements
 from joulefed.gateway.store.readings import ReadingsStore
@@ -64,29 +64,41 @@ def collect_evidence(
     readings_store: ReadingsStore,
     extra_readings: Mapping[str, Readings],
     label_kind: str = DEFAULT_LABEL_KIND,
+    cache: WindowCache | None = None,
 ) -> list[SensorEvidence]:
     """Return a sample of each plot's whole history, as far as the stored or the extra readings reach."""
     max_count = max(MAX_EXAMPLE_COUNT // max(len(sensors), 1), MAX_OBSERVATION_COUNT)
     evidence = []
-    for placement in list_placements(sensors, farm_store.read_retirements()):
+    placements = list_placements(sensors, farm_store.read_retirements())
+    plot_ids = {placement.sensor.plot_id for placement in placements}
+    histories = {plot_id: farm_store.read_observations(plot_id, label_kind) for plot_id in plot_ids}
+    if cache:
+        cache.keep_placements(placements)
+    for placement in placements:
         sensor, sensor_id, extra = placement.sensor, placement.sensor.sensor_id, []
         if sensor_id in extra_readings:
             masked = mask_faulty_values(trainer, readings_store, sensor_id, extra_readings[sensor_id])
             extra.append(placement.select_rows(masked))
-        span_s = np.concatenate([readings_store.read_span(sensor_id), *(rows.times_s for rows in extra)])
+        stored_span_s = readings_store.read_span(sensor_id)
+        span_s = np.concatenate([stored_span_s, *(rows.times_s for rows in extra)])
         if not len(span_s):
             continue
-        history = farm_store.read_observations(sensor.plot_id, label_kind).select_range(
+        history = histories[sensor.plot_id].select_range(
             max(span_s.min() - 1, placement.after_s), min(span_s.max(), placement.until_s) + trainer.history_s
         )
-        window_row_count = len(readings_store.read_newest(sensor_id, trainer.history_s).times_s)
+        window_row_count = len(
+            readings_store.read_windows(sensor_id, stored_span_s[-1:], trainer.history_s).times_s
+        )
         affordable_count = max(MAX_ROW_COUNT // max(len(sensors) * window_row_count, 1), MIN_SAMPLE_COUNT)
         # Where memory limits the sample, a plot's sensors take different ones, so the plot loses less.
         key = sensor_id if affordable_count < max_count else sensor.plot_id
         if len(rows := choose_sample(len(history.times_s), key, 0, min(affordable_count, max_count))):
             observations = Observations(history.times_s[rows], history.values[rows])
-            stored = read_screened_windows(trainer, readings_store, placement, observations.times_s)
-            evidence.append(SensorEvidence(sensor, merge_readings(stored, *extra), observations))
+            stored = read_screened_windows(
+                trainer, readings_store, placement, observations.times_s, cache=cache
+            )
+            readings = merge_readings(stored, *extra) if extra else stored
+            evidence.append(SensorEvidence(sensor, readings, observations))
     return [item for item in evidence if len(item.readings.times_s)]
 
 

@@ -15,6 +15,7 @@ from joulefed.gateway.forecast.fit_cache import FitCache
 from joulefed.gateway.forecast.guard import IDENTITY_FILE_NAME, choose_version, load_versions, save_versions
 from joulefed.gateway.jobs.job_labels import Farm
 from joulefed.gateway.jobs.model_runner import ModelRunner
+from joulefed.gateway.jobs.screening import WindowCache
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.store.kept_versions import Selection
@@ -46,6 +47,7 @@ class ServedModel:
             self._min_version = None if is_file_copy(self._identity_path) else 0
         self._lock = asyncio.Lock()
         self._fits = FitCache()
+        self._windows = WindowCache()
         # The inputs of `_fitted`.
         self._newest: CachedModel | None = None
         self._farm: Farm | None = None
@@ -95,7 +97,7 @@ class ServedModel:
         previous = self._versions
         with FarmStore(self._config.data_directory) as store:
             evidence = collect_evidence(
-                trainer, farm.sensors, store, self._gateway.readings, {}, config.label_kind
+                trainer, farm.sensors, store, self._gateway.readings, {}, config.label_kind, self._windows
             )
         fitted, versions = choose_version(trainer, evidence, previous, newest, selection, self._fits)
         try:

@@ -111,6 +111,7 @@ class ReadingsStore:
         self.channel_names = channel_names
         self.wall_clock = WallClock(data_directory)
         self.truncation_count = 0  # Of the failed flushes that have discarded queued rows.
+        self.error_count = 0  # Of the failed reads and writes.
         self._path = data_directory / FILE_NAME
         self._channel_count = len(channel_names)
         self._channels = msgspec.json.encode(list(channel_names)).decode()
@@ -231,18 +232,32 @@ class ReadingsStore:
 
     def read_days(self, sensor_id: str, ranges_s: Times, max_bytes: float) -> Readings | None:
         """Return at least the rows of `ranges_s` (n, 2), in one query; None if they are too many."""
-        days = sorted(
-            {day for first, last in (ranges_s // CHUNK_S).tolist() for day in range(first, last + 1)}
-        )
+        days = _list_days(ranges_s)
         if len(days) > _MAX_QUERY_DAY_COUNT:
             return None
         queued = self._get_queued(sensor_id)
-        condition = f"day IN ({','.join('?' * len(days))})"
+        condition = _build_day_condition(days)
         max_bytes = min(max_bytes, _MAX_QUERY_BYTES)
         content = b"".join(self._read_chunks(sensor_id, condition, *days, max_bytes=max_bytes))
         if len(content) > max_bytes:
             return None
         return self._add_queued_rows(content, queued).select_range(-1, self.get_latest_time())
+
+    def compute_digest(self, sensor_id: str, ranges_s: Times) -> bytes | None:
+        """Return a value that changes with the rows of the sorted `ranges_s`; None if it cannot tell."""
+        days = _list_days(ranges_s)
+        if not 0 < len(days) <= _MAX_QUERY_DAY_COUNT or ranges_s[-1, 1] > self.get_latest_time():
+            return None
+        if (self._get_queued(sensor_id).times_s[:1] <= ranges_s[-1, 1]).any():
+            return None
+        query = (
+            "SELECT CAST(group_concat(day || ':' || checksum) AS BLOB) FROM series JOIN chunks "
+            f"USING (series_id) WHERE sensor_id = ? AND channels = ? AND {_build_day_condition(days)}"
+        )
+        with suppress(StorageError), self._reader.begin_transaction() as connection:
+            digest: bytes | None = connection.execute(query, (sensor_id, self._channels, *days)).fetchone()[0]
+            return digest
+        return None
 
     def read_windows(
         self,
@@ -408,6 +423,7 @@ class ReadingsStore:
 
     def _record_error(self, event: str, error: StorageError) -> None:
         logger.warning(event, error=str(error))
+        self.error_count += 1
         if isinstance(error, CorruptDatabaseError):
             self._corruption = error
 
@@ -495,6 +511,14 @@ def read_newest_times(data_directory: Path, sensor_ids: Iterable[str]) -> dict[s
                     stored_times_s, _ = decode_rows(content, len(msgspec.json.decode(series.channels)))
                     times_s[series.sensor_id] = int(stored_times_s.max(initial=times_s[series.sensor_id]))
     return times_s
+
+
+def _list_days(ranges_s: Times) -> list[int]:
+    return sorted({day for first, last in (ranges_s // CHUNK_S).tolist() for day in range(first, last + 1)})
+
+
+def _build_day_condition(days: Sequence[int]) -> str:
+    return f"day IN ({','.join('?' * len(days))})"
 
 
 def _merge_values(*parts: Readings) -> Readings:
