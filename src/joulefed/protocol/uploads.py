@@ -9,9 +9,14 @@ MIN_ADMITTED_BYTES = 2**15  # A smaller batch is sent at once: asking would cost
 LINK_FRACTION = 0.85  # Of `round.link_bps`. The rest is for packet headers, reports and etcd.
 
 
+def count_copies(replica_count: int) -> int:
+    """Return how many replicas' links a batch crosses before its receipt."""
+    return replica_count // 2 + 1
+
+
 def compute_link_count(replica_count: int) -> float:
-    """Return the links that `replica_count` replicas have for batches, each of which goes to a majority."""
-    return replica_count / (replica_count // 2 + 1)
+    """Return the links that `replica_count` replicas have for batches."""
+    return replica_count / count_copies(replica_count)
 
 
 def measure_content_size(batch: Batch) -> int:

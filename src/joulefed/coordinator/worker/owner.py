@@ -46,7 +46,7 @@ from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, Decisions, Reply, Retry
 from joulefed.protocol.outcomes import RetryCause, RoundPhase
-from joulefed.protocol.uploads import compute_link_count
+from joulefed.protocol.uploads import count_copies
 from joulefed.runtime.threads import COMPUTATION_THREAD_COUNT, run_computation
 from joulefed.runtime.timeouts import wait_for_event
 from joulefed.storage.blobs import DiskFullError
@@ -98,6 +98,16 @@ class PartitionOwner:
     @property
     def has_room_for_reports(self) -> bool:
         return self._queue.has_room_for_reports
+
+    def compute_link_share(self) -> float:
+        """Return the part of this replica's link that is for the partition's batches.
+
+        The replica also receives copies from its peers, as many as it sends them for a majority.
+        """
+        view = self._tracker.view
+        membership = (view.membership or self._config.seed_membership).select_partition(self.partition.index)
+        owned_count = max(sum(head.owner == self._config.name for head in view.heads), 1)
+        return 1 / (count_copies(len(membership.owner_names)) * owned_count)
 
     @property
     def commit_interval_s(self) -> float:
@@ -225,7 +235,7 @@ class PartitionOwner:
             case Action.IDLE_CHECKPOINT:
                 await self._try_checkpoint(view)
             case Action.OPEN_ROUND:
-                spec = replace(entry.build_spec(), link_count=self._count_links(view))
+                spec = replace(entry.build_spec(), link_count=len(view.heads) * self.compute_link_share())
                 await self.log.commit_segment(replace(segment, round_id=entry.round_id, opened=spec), view)
             case Action.COMMIT_REQUESTS:
                 await self._commit_requests(view, now_s)
@@ -245,15 +255,6 @@ class PartitionOwner:
         except UnavailableError as error:
             structlog.get_logger().warning("checkpoint_deferred", cause=str(error))
             self._checkpoint_allowed_at_s = time.monotonic() + CHECKPOINT_RETRY_INTERVAL_S
-
-    def _count_links(self, view: View) -> float:
-        """Return the cluster's links for batches, if all partitions were stored like this one."""
-        membership = view.membership or self._config.seed_membership
-        replica_count = len(membership.select_partition(self.partition.index).owner_names)
-        group_count = membership.partition_count / len(
-            membership.list_colocated_partitions(self.partition.index)
-        )
-        return group_count * compute_link_count(replica_count)
 
     async def _find_round_end(self, view: View) -> RoundEnd:
         """Return the outcome of the partition's round, which may be older than the view's."""

@@ -79,8 +79,9 @@ class UploadAdmission:
         while True:
             self._wakeup.clear()
             now_s = time.monotonic()
-            if self._worker.owner is not None:
-                for upload in self._window.admit_uploads(self._compute_rate(), now_s):
+            if owner := self._worker.owner:
+                link_bps = LINK_FRACTION * self._tracker.view.round.settings.link_bps
+                for upload in self._window.admit_uploads(owner.compute_link_share() * link_bps / 8, now_s):
                     self._answer_request(upload.key, UploadAction.SEND)
             due_s = math.inf if self._worker.owner is None else self._window.get_admission_time()
             await wait_for_event(self._wakeup, due_s - now_s)
@@ -148,10 +149,3 @@ class UploadAdmission:
         owner = self._worker.owner
         gateway = owner.partition.registry.find_gateway(sender.farm_id, sender.name) if owner else None
         return -1 if gateway is None else gateway.index
-
-    def _compute_rate(self) -> float:
-        """Return the partition's bytes per second. Its replica also receives copies of its peers' batches."""
-        view = self._tracker.view
-        owned_count = max(sum(head.owner == self._worker.config.name for head in view.heads), 1)
-        copy_count = len(self._worker.membership.owner_names) // 2 + 1
-        return LINK_FRACTION * view.round.settings.link_bps / (8 * copy_count * owned_count)
