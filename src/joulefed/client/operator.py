@@ -324,7 +324,7 @@ class OperatorClient(AsyncClosable):
     async def pause(self) -> ClusterStatus:
         """Announce no further round, and return when none is announced or open."""
         await self.call_endpoint(endpoints.PAUSE, Parameters())
-        return await self._wait_for_round_end()
+        return await self.wait_for_round_end()
 
     async def resume(self, open_after_s: float | None = None) -> ClusterStatus:
         """Open rounds again: after `open_after_s`, or by default when the sensors next wake."""
@@ -395,9 +395,9 @@ class OperatorClient(AsyncClosable):
     async def _wait_for_gap(self) -> ClusterStatus:
         with suppress(JoulefedError):  # Most rounds leave a gap without a hold.
             await self.call_endpoint(endpoints.HOLD, Parameters())
-        return await self._wait_for_round_end()
+        return await self.wait_for_round_end()
 
-    async def _wait_for_round_end(self) -> ClusterStatus:
+    async def wait_for_round_end(self) -> ClusterStatus:
         while not (status := await self.get_status(include_replicas=False)).phase.has_ended:
             await asyncio.sleep(POLL_INTERVAL_S)
         return status

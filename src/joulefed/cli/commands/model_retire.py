@@ -17,7 +17,7 @@ def run_command(
     name: NameArgument,
     config: ConfigOption,
     force: Annotated[
-        bool, typer.Option("--force", help="Also if a gateway cannot run the model that has replaced it.")
+        bool, typer.Option("--force", help="At once, and also if a gateway cannot run its successor.")
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -26,6 +26,7 @@ def run_command(
     async def retire_model(client: OperatorClient) -> ClusterStatus:
         if not force:
             await _require_successor(client, name)
+            await client.wait_for_round_end()  # Otherwise its jobs in that round would be wasted.
         return await client.retire_model(name)
 
     status = call_cluster(config, retire_model)
