@@ -2,6 +2,7 @@
 
 By default, a generator acts as the gateways of the reference fleet. With `--daemons`, that many `gateway run`
 processes train the example network instead, each for a farm of the mean size.
+`--added-models` adds networks of 256 kB, each with its own kind of label and a part of the quorum.
 
 The stored bytes are the mean of the last four rounds, which have one checkpoint, and the traffic is that of
 the last round. The traffic between rounds is measured for `--idle`, and extrapolated to the whole period.
@@ -23,6 +24,7 @@ from msgspec.structs import replace
 
 from joulefed.client.stream import KEEPALIVE_OPTIONS
 from joulefed.coordinator.state.checkpoints import CHECKPOINT_DELAY_S, CHECKPOINT_ROUND_COUNT
+from joulefed.deployment.new_model import build_new_model
 from joulefed.deployment.ports import reserve_ports
 from joulefed.deployment.specification import choose_batch_interval, choose_partition_count
 from joulefed.errors import JoulefedError
@@ -156,6 +158,8 @@ async def wait_for_next_round(testbed: Testbed, read_counters: Callable[[], Awai
         await read_counters()
         await asyncio.sleep(1.0)
     report_progress(f"round {summary.round_id}: {summary.phase}, {summary.update_count} updates")
+    for outcome in summary.models:
+        report_progress(f"model {outcome.name}: {outcome.phase}, {outcome.update_count} updates")
     await asyncio.sleep(SETTLE_S)
 
 
@@ -164,21 +168,31 @@ async def measure_daemons(options: argparse.Namespace) -> dict:
     from quality.synthetic_farms import generate_farms
 
     os.environ["PYTHONPATH"] = str(Path(__file__).parent)
-    quorum = options.daemons * MEAN_FARM_SIZE // 4
+    total_quorum = options.daemons * MEAN_FARM_SIZE // 4
+    added_quorum = total_quorum // (3 + options.added_models)
+    quorum = total_quorum - options.added_models * added_quorum
     settings = RoundSettings(
         quorum=quorum, period_s=DAEMON_PERIOD_S, deadline_s=DAEMON_PERIOD_S, force_rounds=True
     )
     generator = np.random.default_rng(options.seed)
     async with AsyncExitStack() as stack:
-        model = daemon_farms.create_model(Path(stack.enter_context(TemporaryDirectory())))
+        directory = Path(stack.enter_context(TemporaryDirectory()))
+        model = daemon_farms.create_model(directory)
         testbed = await stack.enter_async_context(start_testbed(options, settings, model, 1))
+        names = [f"added-{index}" for index in range(options.added_models)]
+        for name in names:
+            small_model = daemon_farms.create_model(directory, is_small=True)
+            small_settings = {"quorum": added_quorum, "force_rounds": True}
+            await testbed.operator.add_model(build_new_model(name, small_model, small_settings, name))
         pids = set()
         sensor_configs = []
         for farm in generate_farms(options.daemons, options.seed, MEAN_FARM_SIZE):
             port = stack.enter_context(reserve_ports("127.0.0.1"))
             fields = {"listen_port": port, "job_cpu_s": daemon_farms.JOB_S, "model": model}
-            config = build_gateway_config(testbed.cluster, farm.farm_id, **fields)
-            sensor_configs += daemon_farms.enroll_farm(config, farm, options.mqtt, generator)
+            config = build_gateway_config(
+                testbed.cluster, farm.farm_id, trainer_directory=Path(__file__).parent, **fields
+            )
+            sensor_configs += daemon_farms.enroll_farm(config, farm, options.mqtt, generator, names)
             pids.add(stack.enter_context(run_gateway(config)).pid)
         await asyncio.sleep(2 * SETTLE_S)
         sensors = await stack.enter_async_context(AsyncExitStack())
@@ -207,6 +221,7 @@ if __name__ == "__main__":
         "--dense-parameters", type=parse_count, help="every sensor trains a model of this size"
     )
     parser.add_argument("--daemons", type=parse_count, help="number of farms; requires PyTorch and ss")
+    parser.add_argument("--added-models", type=parse_count, default=0, help="for the daemons")
     parser.add_argument("--mqtt", action="store_true", help="the daemons have MQTT sensors, not CoAP ones")
     parser.add_argument("--rounds", type=parse_count, default=CHECKPOINT_ROUND_COUNT + 1)
     parser.add_argument("--idle", type=parse_duration, default=IDLE_S, help="seconds, within the period")

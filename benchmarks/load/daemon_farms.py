@@ -73,6 +73,7 @@ def enroll_farm(
     shift_s = (int(time.time()) - int(farm.plots[0].readings.times_s[-1])) // DAY_S * DAY_S
     uri = format_coap_uri("udp", config.listen_host, config.listen_port)
     sensors = []
+    observations = []
     with (
         FarmStore(directory) as store,
         ReadingsStore(directory, PacedTrainer.channel_names, config.readings_quota_bytes) as readings_store,
@@ -95,13 +96,13 @@ def enroll_farm(
             fields = {"blocks": blocks, "master_secret": master_secret, "is_mqtt": is_mqtt}
             store.add_sensors([SensorRecord(sensor_id=sensor_id, plot_id=sensor_id, **fields)])
             labels = zip(plot.true_labels.times_s.tolist(), plot.true_labels.values.tolist(), strict=True)
-            observations = [(sensor_id, time_s + shift_s, value) for time_s, value in labels]
-            for kind in (DEFAULT_LABEL_KIND, *kinds):
-                store.add_observations(observations, kind=kind)
+            observations += [(sensor_id, time_s + shift_s, value) for time_s, value in labels]
             readings = plot.readings._replace(times_s=plot.readings.times_s + shift_s)
             readings_store.import_readings({sensor_id: readings})
             _write_newest_readings(sensor.readings_file, readings)
             sensors.append(sensor)
+        for kind in (DEFAULT_LABEL_KIND, *kinds):
+            store.add_observations(observations, kind=kind)
     return [] if is_mqtt else sensors
 
 
