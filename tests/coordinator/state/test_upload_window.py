@@ -5,6 +5,7 @@ import pytest
 from joulefed.coordinator.state.upload_window import (
     INITIAL_WINDOW_BYTES,
     MAX_ARRIVAL_S,
+    MAX_DECREASE,
     MAX_WINDOW_BYTES,
     MIN_COUNTED_UPLOAD_COUNT,
     Upload,
@@ -65,7 +66,7 @@ def test_window_grows_to_its_limit_with_prompt_commits_and_shrinks_with_late_one
         commit_uploads(window, list(window.admit_uploads(UNLIMITED, now_s)), now_s, 0.1)
     assert window.window_bytes == MAX_WINDOW_BYTES
     commit_uploads(window, list(window.admit_uploads(UNLIMITED, 20.0)), 20.0, 5.0)
-    assert window.window_bytes == MAX_WINDOW_BYTES / 2
+    assert window.window_bytes == pytest.approx((1 - MAX_DECREASE) * MAX_WINDOW_BYTES)
 
 
 def test_unused_window_does_not_grow():

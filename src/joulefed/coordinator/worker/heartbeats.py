@@ -130,4 +130,6 @@ class HeartbeatSender:
         await store.close()
 
     def _record_loop_iteration(self) -> None:
+        time_s = time.monotonic()
+        self._tracker.loop_lag.record_lag(time_s - self._loop_busy_since_s, time_s)
         self._loop_busy_since_s = math.inf

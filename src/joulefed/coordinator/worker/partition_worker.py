@@ -62,6 +62,7 @@ from joulefed.storage.replication import ReplicatedBlobStore
 from joulefed.storage.slow_replicas import get_slow_key
 
 CLAIM_ATTEMPT_COUNT = 5
+BUSY_PROBE_FACTOR = 3.0  # Of the timeout, if this replica is overloaded.
 FIGURES_TIMEOUT_S = 2.0
 HUNG_STEP_TIMEOUT_S = 2.0  # A replaced owner's last step may end by itself within this time.
 PROBE_TICK_COUNT = (
@@ -193,6 +194,7 @@ class Worker:
         await self.tracker.read_view()
         while True:
             await wait_for_first(self._watch_owner(), self._follow_log())
+            logger.info("takeover_due", cause=self._describe_takeover())
             if log := await self._claim_head(self.tracker.view):
                 return log
 
@@ -218,6 +220,8 @@ class Worker:
         """Return False if the partition has an owner whose supervisor does not respond."""
         if member := self.membership.find_member(self.tracker.view.heads[self.index].owner):
             timeout_s = (UNREACHABLE_FACTOR - PROBE_FACTOR) * self.config.failover_timeout_s
+            if self.tracker.loop_lag.compute_takeover_delay(time.monotonic()):
+                timeout_s *= BUSY_PROBE_FACTOR
             try:
                 async with limit_wait(timeout_s, PROBE_TICK_COUNT):
                     (await self._session.head(member.address.supervisor_url + GATE_STATUS_PATH)).release()
@@ -227,13 +231,27 @@ class Worker:
 
     def _schedule_failover(self) -> float:
         tracker = self.tracker
+        silent_since_s = tracker.liveness.silent_since_s[self.index]
+        if self._probe_failed_at_s <= silent_since_s:  # The owner's machine is up.
+            silent_since_s += tracker.loop_lag.compute_takeover_delay(time.monotonic())
         return self._takeover.schedule_failover(
             tracker.view,
             self.membership.owner_names,
-            tracker.liveness.silent_since_s[self.index],
+            silent_since_s,
             tracker.recovered_at_s,
             self._probe_failed_at_s,
         )
+
+    def _describe_takeover(self) -> str:
+        view = self.tracker.view
+        owner = view.heads[self.index].owner
+        if owner in (None, self.config.name):
+            return "no other replica owns the partition"
+        if self._schedule_failover() > time.monotonic():
+            return f"{owner} is slow" if owner in view.slow_replicas else f"{owner} ranks after this replica"
+        if self._probe_failed_at_s > self.tracker.liveness.silent_since_s[self.index]:
+            return f"{owner} does not answer"
+        return f"{owner} has missed its heartbeat"
 
     def _schedule_takeover(self) -> float:
         tracker, liveness, names = self.tracker, self.tracker.liveness, self.membership.owner_names

@@ -20,6 +20,7 @@ import msgspec
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.records import ROUND_KEY, RoundEntry, View, encode_stored, parse_view
+from joulefed.coordinator.state.loop_lag import LoopLag
 from joulefed.coordinator.state.takeover import LIVENESS_KEY_PREFIX, Liveness
 from joulefed.coordinator.worker.cluster_clock import LEADER_TIME_KEY, ClusterClock
 from joulefed.coordinator.worker.transactions import SwapBatcher
@@ -53,6 +54,7 @@ class ViewTracker:
         self.created_at_s = time.monotonic()
         self.current_at_s = -math.inf  # `view` includes every swap that had completed by this time.
         self.failing_since_s = math.inf  # Every operation has failed since this time.
+        self.loop_lag = LoopLag()
         self.recovered_at_s = self.created_at_s  # The end of the store's last outage.
         self.liveness = Liveness(len(self.view.heads))
         self.liveness.record_changes(snapshot, self.view, self.created_at_s)
