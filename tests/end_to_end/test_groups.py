@@ -12,7 +12,7 @@ from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
 from joulefed.client.replicas import describe_lost_groups
 from joulefed.deployment.access import revoke_serials
-from joulefed.deployment.backup import restore_replica, write_backup
+from joulefed.deployment.backup import read_manifest, restore_replica, write_backup
 from joulefed.errors import InputError
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.messages import Refused
@@ -81,11 +81,17 @@ async def test_groups_keep_every_update_through_failures_a_split_and_a_restore(t
         await operator.wait_until_ready(READY_TIMEOUT_S)
 
         # A group is lost, and the other's farms go on.
+        await write_backup(operator, tmp_path / "backup")
         for name in ("replica-4", "replica-5", "replica-6"):
             cluster.kill_replica(name)
         other_gateway = await stack.enter_async_context(await connect_gateway(cluster, find_farm(1)))
         await publish_round(operator, other_gateway)
         assert list(describe_lost_groups(await operator.get_replicas())) == ["group-2"]
+        fleet = await operator.get_available_fleet()
+        assert ([farm.farm_id for farm in fleet.farms], fleet.missing_partitions) == ([find_farm(1)], (2,))
+        assert (await operator.get_fleet(find_farm(1))).farms[0].farm_id == find_farm(1)
+        await write_backup(operator, tmp_path / "backup")
+        assert read_manifest(tmp_path / "backup").gateway_serials.keys() == {find_farm(1), find_farm(2)}
         cluster.start()
         await operator.wait_until_ready(READY_TIMEOUT_S)
         await check_receipt(gateway, *second_saved)

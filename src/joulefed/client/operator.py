@@ -13,11 +13,12 @@ from msgspec.structs import astuple, replace
 
 from joulefed.client.attempts import Attempts
 from joulefed.client.calls import OutdatedCommandError, OutdatedMembershipError, call_endpoint
-from joulefed.client.replicas import inspect_replicas, list_lagging_replicas
+from joulefed.client.replicas import describe_lost_groups, inspect_replicas, list_lagging_replicas
 from joulefed.config import ClientConfig
 from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol import endpoints, operator
+from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.endpoints import Endpoint, ParametersT, ResultT
 from joulefed.protocol.membership import Membership, MemberState, ReplicaAddress
 from joulefed.protocol.models import DEFAULT_MODEL_NAME, Trial
@@ -275,8 +276,19 @@ class OperatorClient(AsyncClosable):
             self._min_version = max(self._min_version, model.version)
         return model.version, np.frombuffer(model.values, "<f4").reshape(model.layout.block_count, -1)
 
-    async def get_fleet(self) -> operator.Fleet:
-        return await self.call_endpoint(endpoints.FLEET, Parameters())
+    async def get_fleet(self, farm_id: str | None = None) -> operator.Fleet:
+        """With `farm_id`, the result may omit the other partitions, so that a lost group cannot fail it."""
+        partition = None
+        if farm_id is not None and self.membership.groups:
+            await self.get_status(include_replicas=False)  # The partition count may have changed.
+            partition = compute_partition(farm_id, self.membership.partition_count)
+        return await self.call_endpoint(endpoints.FLEET, operator.FleetQuery(partition))
+
+    async def get_available_fleet(self) -> operator.Fleet:
+        """Like `get_fleet`, but leave out the groups that have lost their majority."""
+        if self.membership.groups and describe_lost_groups(await self.get_replicas()):
+            return await self.call_endpoint(endpoints.FLEET, operator.FleetQuery(is_partial=True))
+        return await self.get_fleet()
 
     async def fetch_gateway_generations(self) -> dict[tuple[str, str], int]:
         """Return, by farm and gateway, the newest stored member generation that a reachable worker knows."""

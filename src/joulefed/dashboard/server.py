@@ -69,7 +69,7 @@ def _create_application(client: OperatorClient, losses: Mapping[int, float] | No
         "rounds": lambda _: client.list_rounds(HISTORY_ROUND_COUNT),
         "round": get_round,
         "comparisons": lambda _: client.compare_models(),
-        "fleet": lambda _: client.get_fleet(),
+        "fleet": lambda _: client.get_available_fleet(),
         "batteries": lambda _: client.list_batteries(),
         "losses": get_losses,
         "sensors": find_sensors,

@@ -142,7 +142,7 @@ async def _revoke_unrecorded_certificates(
     """Another copy of the cluster directory may have renewed a key, or enrolled `gateway` again."""
     serials = [
         item.certificate_serial
-        for farm in ((await client.get_fleet()).farms if gateway else ())
+        for farm in ((await client.get_fleet(gateway[0])).farms if gateway else ())
         for item in farm.gateways
         if (farm.farm_id, item.gateway_id) == gateway and item.certificate_serial
     ]

@@ -57,7 +57,8 @@ async def write_backup(client: OperatorClient, directory: Path) -> View:
         if not record_refs.issuperset(previous_refs):
             raise InputError(f"{directory} holds rounds that this cluster lacks: choose another directory")
         key_ids = await read_restored_key_ids(log.read_blob, view.control)
-        farms = (await client.get_fleet()).farms
+        fleet = await client.get_available_fleet()
+        farms = fleet.farms
         key_ids |= {farm.farm_id: farm.label_key_id for farm in farms if farm.label_key_id is not None}
         serials = await read_restored_serials(log.read_blob, view.control) | {
             farm.farm_id: {
@@ -65,6 +66,15 @@ async def write_backup(client: OperatorClient, directory: Path) -> View:
             }
             for farm in farms
         }
+        if fleet.missing_partitions:
+            with suppress(InputError):  # Without an earlier backup, they count as enrolled after this one.
+                earlier = read_manifest(directory)
+                key_ids |= {
+                    key: value for key, value in earlier.label_key_ids.items() if fleet.is_missing(key)
+                }
+                serials |= {
+                    key: value for key, value in earlier.gateway_serials.items() if fleet.is_missing(key)
+                }
         digest = _compute_authority_digest(client.authority_path)
         data = encode_stored(
             BackupView(

@@ -67,18 +67,29 @@ def list_gateways(fleet: Fleet, config_path: Path) -> list[tuple[str, GatewayLoa
     return [
         (key[0], gateways[key])
         for key in sorted(gateways, key=lambda key: list(map(compute_natural_key, key)))
+        if not fleet.is_missing(key[0])
     ]
+
+
+def describe_missing_farms(fleet: Fleet) -> list[str]:
+    partitions = " ".join(map(str, fleet.missing_partitions))
+    return (
+        [f"a group has lost its majority, so the farms of partitions {partitions} are left out"]
+        if partitions
+        else []
+    )
 
 
 async def check_fleet(client: OperatorClient, config_path: Path) -> list[Finding]:
     """Name the gateways that need attention, and report old versions with plot blocks."""
-    fleet, view = await client.get_fleet(), await RemoteLog(client).read_view()
+    fleet, view = await client.get_available_fleet(), await RemoteLog(client).read_view()
     names_by_problem: defaultdict[Finding, list[str]] = defaultdict(list)
     gateways = list_gateways(fleet, config_path)
     for farm_id, gateway in gateways:
         for problem in () if gateway.is_revoked else find_gateway_problems(gateway, fleet.is_restored):
             names_by_problem[problem].append(repr(f"{farm_id}/{gateway.gateway_id}"))
-    findings = []
+    fix = "start the replicas that `joulefed status` shows as not ready"
+    findings = [Finding("groups", Severity.FAILED, detail, fix) for detail in describe_missing_farms(fleet)]
     for problem, names in names_by_problem.items():
         listed = ", ".join(names[:MAX_NAME_COUNT]) + ", ..." * (len(names) > MAX_NAME_COUNT)
         findings.append(replace(problem, detail=f"{len(names)} with {problem.detail}: {listed}"))

@@ -40,7 +40,7 @@ STATUS = Endpoint("GET", "/v1/status", operator.Parameters, operator.ClusterStat
 ROUNDS = Endpoint("GET", "/v1/rounds", operator.RoundsQuery, operator.RoundHistory)
 MODEL = Endpoint("GET", "/v1/model", operator.ModelQuery, bytes)
 MODEL_COMPARISONS = Endpoint("GET", "/v1/models/comparisons", operator.Parameters, operator.ModelComparisons)
-FLEET = Endpoint("GET", "/v1/fleet", operator.Parameters, operator.Fleet)
+FLEET = Endpoint("GET", "/v1/fleet", operator.FleetQuery, operator.Fleet)
 GATEWAY_GENERATIONS = Endpoint(
     "GET", "/v1/fleet/generations", operator.Parameters, operator.GatewayGenerations
 )

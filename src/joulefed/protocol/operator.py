@@ -6,6 +6,7 @@ from typing import Annotated, Any
 import msgspec
 from msgspec import Meta
 
+from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.fields import Count, Counter, Name, NonNegative
 from joulefed.protocol.hyperparameters import Hyperparameters
 from joulefed.protocol.membership import (
@@ -49,6 +50,11 @@ class Command(msgspec.Struct, frozen=True):
 
     command_id: Name
     expected_count: Counter  # `ClusterStatus.command_count`.
+
+
+class FleetQuery(Parameters, frozen=True):
+    partition: Counter | None = None  # Only the farms of this one.
+    is_partial: bool = False  # Leave out each partition of a group whose owner does not answer.
 
 
 class RoundsQuery(Parameters, frozen=True):
@@ -545,6 +551,14 @@ class Fleet(Result, frozen=True):
     energy_bin_edges_j: tuple[float, ...] = ENERGY_BIN_EDGES_J
     is_restored: bool = False  # If so, `farms` has only the gateways that have connected since the restore.
     restored_round_id: int = 0
+    partition_count: int = 0  # Stated only with `missing_partitions`.
+    missing_partitions: tuple[int, ...] = ()  # See `FleetQuery.is_partial`.
+
+    def is_missing(self, farm_id: str) -> bool:
+        return (
+            bool(self.missing_partitions)
+            and compute_partition(farm_id, self.partition_count) in self.missing_partitions
+        )
 
 
 class BatteryState(StrEnum):

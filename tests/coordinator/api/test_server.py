@@ -14,7 +14,7 @@ from joulefed.coordinator.state.growth import build_grown_values
 from joulefed.deployment.certificates import get_serial
 from joulefed.protocol.identity import Role
 from joulefed.protocol.messages import Expired
-from joulefed.protocol.operator import Fleet, Parameters
+from joulefed.protocol.operator import Fleet, FleetQuery
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.runtime.retries import retry_until_available
 from joulefed.storage.peer_api import ROUNDS_PATH
@@ -60,7 +60,7 @@ async def test_fleet_covers_the_new_partitions_before_the_worker_restarts(runnin
     values = build_grown_values(worker.tracker.view, worker.membership.build_successor(partition_count=2))
     assert await worker.tracker.swap_values({}, values)
     worker.call_owner = AsyncMock(return_value=Fleet([], []))
-    await Queries(worker).get_fleet(Parameters())
+    await Queries(worker).get_fleet(FleetQuery())
     assert [call.args[0] for call in worker.call_owner.call_args_list] == [0, 1]
 
 

@@ -5,7 +5,9 @@ import time
 from collections.abc import Awaitable, Callable
 
 from joulefed.membership_cache import MembershipCache
+from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.membership import Group, Membership
+from joulefed.protocol.messages import Accepted
 from joulefed.protocol.outcomes import RoundPhase
 from tests.faults.harness import describe_partitions, get_zone, retry_until_available
 from tests.faults.injection.network import Flow, Rule, Service
@@ -43,8 +45,15 @@ async def lose_group(fault: Fault) -> None:
         async with fault.lock_all_replicas():
             group = _choose_group(fault)
             lost = fault.generator.sample(_list_replicas(fault, group), fault.generator.choice((2, 3, 3)))
-            harness.log_event(f"lost: {[replica.name for replica in lost]}")
+            partition_count = harness.operator.membership.partition_count
+            await harness.fleet.wait_for_exchange(  # So that the open round has updates there.
+                lambda item: (
+                    isinstance(item.reply, Accepted)
+                    and compute_partition(item.farm_id, partition_count) in group.partitions
+                )
+            )
             kill_at_once(lost)
+            harness.log_event(f"lost: {[replica.name for replica in lost]}")
             round_ids = set()
             while len(round_ids) < 2:
                 round_ids.add(

@@ -20,7 +20,7 @@ from joulefed.coordinator.state.quality import collect_figures
 from joulefed.coordinator.state.rounds import build_cluster_status
 from joulefed.coordinator.state.validation import compare_models
 from joulefed.coordinator.worker.partition_worker import Worker
-from joulefed.errors import InputError
+from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol import endpoints, operator, sums
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.endpoints import Endpoint, ParametersT, ResultT
@@ -159,13 +159,35 @@ class Queries:
             *(self._worker.call_owner(index, endpoint, parameters, OWNER_TIMEOUT_S) for index in partitions)
         )
 
-    async def get_fleet(self, parameters: operator.Parameters) -> operator.Fleet:
+    async def get_fleet(self, query: operator.FleetQuery) -> operator.Fleet:
         """Return each farm's activity and gateway load, and a histogram of the sensors' budgets."""
-        parts = await self._ask_owners(endpoints.PARTITION_FLEET, parameters)
+        count = len(self._tracker.view.heads)
+        if query.partition is not None and query.partition >= count:
+            raise InputError(f"partition={query.partition} is not below partition_count={count}")
+        missing = []
+
+        async def fetch_part(index: int) -> operator.Fleet | None:
+            try:
+                return await self._worker.call_owner(
+                    index, endpoints.PARTITION_FLEET, operator.Parameters(), OWNER_TIMEOUT_S
+                )
+            except UnavailableError:
+                if not query.is_partial or self._worker.cluster_membership.find_group(index) is None:
+                    raise
+                missing.append(index)
+                return None
+
+        partitions = range(count) if query.partition is None else [query.partition]
+        parts = list(filter(None, await asyncio.gather(*map(fetch_part, partitions))))
         farms = sorted((farm for part in parts for farm in part.farms), key=lambda farm: farm.farm_id)
         energy_counts = list(map(sum, zip(*(part.energy_counts for part in parts), strict=True)))
         round_id = self._tracker.view.control.restored_round_id
-        return operator.Fleet(farms, energy_counts, is_restored=round_id > 0, restored_round_id=round_id)
+        fleet = operator.Fleet(farms, energy_counts, is_restored=round_id > 0, restored_round_id=round_id)
+        return (
+            replace(fleet, partition_count=count, missing_partitions=tuple(sorted(missing)))
+            if missing
+            else fleet
+        )
 
     async def explain_sensors(self, query: operator.SensorQuery) -> operator.SensorList:
         """Return the budget, the costs and the last decision of a sensor, or of a farm's sensors."""
