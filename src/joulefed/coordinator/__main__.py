@@ -6,7 +6,7 @@ import gc
 import os
 import sys
 import threading
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -25,6 +25,7 @@ from joulefed.coordinator.worker.heartbeats import HeartbeatSender
 from joulefed.coordinator.worker.high_water import HighWaterWriter, guard_restored_numbers
 from joulefed.coordinator.worker.members import MemberFollower
 from joulefed.coordinator.worker.partition_worker import Worker
+from joulefed.coordinator.worker.startup import is_reclaiming, wait_for_reclaims
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import JoulefedError
 from joulefed.protocol.membership import Membership
@@ -102,9 +103,14 @@ def _list_peers(membership: Membership, own_name: str, partition: int) -> list[t
 
 async def _run_worker(worker: Worker, server: Server) -> None:
     structlog.contextvars.bind_contextvars(partition=worker.index)
+
+    async def run_after_reclaims(run: Callable[[], Awaitable[None]]) -> None:
+        await wait_for_reclaims(worker.process_workers.values())
+        await run()
+
     await asyncio.gather(
-        server.serve_clients(worker),
-        worker.run_partition(),
+        run_after_reclaims(lambda: server.serve_clients(worker)),
+        worker.run_partition() if is_reclaiming(worker) else run_after_reclaims(worker.run_partition),
         worker.run_retention(),
         worker.follow_slow_replicas(),
         worker.blobs.run_repair(worker.is_round_active),

@@ -24,7 +24,7 @@ ACCEPT_RETRY_DELAY_S = 1.0
 MAX_HELLO_BYTES = 4096
 # Deferred handshakes start for this fraction of the time that the rest of the loop's iteration took.
 HANDSHAKE_TIME_FRACTION = 0.5
-MAX_HANDSHAKE_TIME_S = 0.05
+MAX_HANDSHAKE_TIME_S = 0.02
 
 
 class TlsAcceptor:

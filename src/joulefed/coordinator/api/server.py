@@ -43,7 +43,7 @@ from joulefed.tls import VERIFY_NO_CHECK_TIME, create_server_context, has_expire
 
 EXPIRED_STREAM_TIMEOUT_S = 60.0
 # A starting worker could only refuse a gateway, which would then repeat the handshake with another replica.
-MAX_HANDSHAKE_PAUSE_S = 5.0
+MAX_HANDSHAKE_PAUSE_S = 20.0
 MAX_JSON_BYTES = 2**20
 STREAM_ROLES = {STREAM_PROTOCOL_NAME: Role.GATEWAY, PEER_PROTOCOL_NAME: Role.REPLICA}  # By ALPN protocol.
 

@@ -1,0 +1,30 @@
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from joulefed.coordinator.worker import startup
+from tests.support.waiting import TIMEOUT_S
+
+
+def create_workers(owner_names):
+    """Return the workers of replica `a`, of which none has claimed its partition."""
+    heads = [SimpleNamespace(owner=name) for name in owner_names]
+    tracker = SimpleNamespace(view=SimpleNamespace(heads=heads))
+    config = SimpleNamespace(name="a")
+    return [SimpleNamespace(owner=None, tracker=tracker, index=index, config=config) for index in range(3)]
+
+
+@pytest.mark.parametrize("outcome", ["reclaimed", "lost", "timeout"])
+async def test_other_work_waits_for_the_replicas_own_partition(monkeypatch, outcome):
+    monkeypatch.setattr(startup, "MAX_RECLAIM_S", 0.1 if outcome == "timeout" else 1e3)
+    workers = create_workers("bac")
+    assert [startup.is_reclaiming(worker) for worker in workers] == [False, True, False]
+    waiting = asyncio.create_task(startup.wait_for_reclaims(workers))
+    await asyncio.sleep(0)
+    assert not waiting.done()
+    if outcome == "reclaimed":
+        workers[1].owner = object()
+    elif outcome == "lost":
+        workers[1].tracker.view.heads[1].owner = "c"
+    await asyncio.wait_for(waiting, TIMEOUT_S)
