@@ -99,9 +99,12 @@ Each partition of the voters gets the share of one in a group. Floors are per pa
 
 ### Revocations and paging
 
-Both concern the number of gateways, not of machines, and are not built. Revoked serials belong in a blob of partition 0 that `control` names, without the expired ones. A commit compares `control`, so the rule stays
-that a worker answers nothing until it has read the blob of its view. `get_fleet` should take a partition, and return the others' farms and the missing partitions' numbers. Until then,
-`fleet` commands, `audit` and `cluster backup` fail while a group is down, with the partition in the error.
+Both concern the number of gateways, not of machines. Revoked serials belong in a blob of partition 0 that `control` names, without the expired ones. A commit compares `control`, so the rule stays
+that a worker answers nothing until it has read the blob of its view. That is not built.
+
+`get_fleet` takes a partition, so a page is a partition, and revoking a gateway needs only its own group. The commands still ask for all pages at once.
+If the supervisors show a group without a majority, the client asks for a partial result, which names the missing partitions. The server does not decide that by itself: a takeover of two seconds would then drop farms from a backup.
+A backup keeps the missing farms' entries from its previous manifest. An audit checks the other logs, and the rounds without the lost group's updates, and exits 1.
 
 ## Why the promises hold
 
@@ -130,17 +133,20 @@ Uniform delays then found six. The last two need one slow activity among fast on
 ## etcd
 
 `benchmarks/group_metadata.py` runs real etcd 3.4 members and the views of all worker processes, through a round in which every partition commits as often as it may. The 30-machine rows ran at a quarter of the rate on two cores,
-and are multiplied by four, so they are upper bounds. One run each:
+and are multiplied by four, so they are upper bounds. Ranges are of three runs:
 
 | machines, partitions | worker processes | swaps/s | etcd, cores | its busiest member | each worker process |
 | --- | --- | --- | --- | --- | --- |
 | 3, 6 | 6 | 12 | 0.13 | 0.06 | 0.010 |
-| 12, 24 | 29 | 40 | 0.72 | 0.24 | 0.014 |
-| 30, 64 | 65 | 112 | 2.9 | 0.74 | 0.028 |
+| 12, 24 | 29 | 40 | 0.72–0.78 | 0.19–0.20 | 0.012–0.014 |
+| 30, 64 | 65 | 113–117 | 2.9–3.0 | 0.69–0.72 | 0.025–0.028 |
+| the same, with three voters | | | 2.6–2.7 | 0.90–0.96 | |
 | the same, with no watch at all | 65 | 113 | 1.7 | 0.68 | 0.010 |
+| the same, if no process reads or watches a liveness key | 65 | | 1.7–2.0 | 0.42–0.50 | |
 
 The guess was that the watches would dominate. The swaps do: each returns every key that has changed since that process's last one, twice because of the witness, and that is about 90 keys at 30 machines.
 So the cost is quadratic, and a summary by the leader would not remove it. The cap of 40 commits a second stays cluster-wide for the same reason.
+The last row bounds what reading only one's own group's liveness keys would save. That is not built, because no member is near a full core.
 
 ## Rejected
 

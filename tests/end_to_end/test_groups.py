@@ -90,6 +90,9 @@ async def test_groups_keep_every_update_through_failures_a_split_and_a_restore(t
         fleet = await operator.get_available_fleet()
         assert ([farm.farm_id for farm in fleet.farms], fleet.missing_partitions) == ([find_farm(1)], (2,))
         assert (await operator.get_fleet(find_farm(1))).farms[0].farm_id == find_farm(1)
+        assert (await operator.list_batteries()).missing_partitions == (2,)
+        report = await audit_cluster(cluster.client_config, is_partial=True)
+        assert (report.violations, report.missing_partitions, report.recomputed_count) == ([], (2,), 1)
         await write_backup(operator, tmp_path / "backup")
         assert read_manifest(tmp_path / "backup").gateway_serials.keys() == {find_farm(1), find_farm(2)}
         cluster.start()

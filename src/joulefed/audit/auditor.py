@@ -42,6 +42,7 @@ class AuditReport(msgspec.Struct, frozen=True):
     recomputed_count: int = 0  # Of versions.
     oldest_recomputed_version: int | None = None  # Of model 0.
     skipped_count: int = 0  # Of versions whose payloads have expired, or whose predecessor is pruned.
+    missing_partitions: tuple[int, ...] = ()  # Of lost groups. Their rounds' records are not checked either.
 
     @classmethod
     def merge_reports(cls, reports: Sequence["AuditReport"]) -> "AuditReport":
@@ -91,14 +92,20 @@ class RemoteLog:
         return data
 
 
-async def audit_cluster(config: ClientConfig, round_limit: int | None = None) -> AuditReport:
-    """Audit the newest `round_limit` ended rounds, or by default every round within retention."""
+async def audit_cluster(
+    config: ClientConfig, round_limit: int | None = None, is_partial: bool = False
+) -> AuditReport:
+    """Audit the newest `round_limit` ended rounds, or by default every round within retention.
+
+    With `is_partial`, leave out the groups that have lost their majority instead of failing.
+    """
     async with OperatorClient(config, timeout_s=TIMEOUT_S) as client:
         log = RemoteLog(client)
         view = await log.read_view()
+        missing_partitions = await client.list_lost_partitions() if is_partial else ()
         while True:
             try:
-                return await audit_log(log.read_blob, view, round_limit, config)
+                return await audit_log(log.read_blob, view, round_limit, config, missing_partitions)
             except MissingBlobError as error:
                 view = await log.read_view()
                 if not view.is_expired(error.ref):
@@ -108,7 +115,11 @@ async def audit_cluster(config: ClientConfig, round_limit: int | None = None) ->
 
 
 async def audit_log(
-    read_blob: BlobReader, view: View, round_limit: int | None = None, config: ClientConfig | None = None
+    read_blob: BlobReader,
+    view: View,
+    round_limit: int | None = None,
+    config: ClientConfig | None = None,
+    missing_partitions: tuple[int, ...] = (),
 ) -> AuditReport:
     """With `config`, a long log is checked in parallel processes that connect with it."""
     records = await _read_records(read_blob, view, round_limit)
@@ -117,7 +128,11 @@ async def audit_log(
     tasks = [(view, records, selections[-1])]
     for selection in reversed(selections[:-1]):
         tasks.append(
-            (await _rewind_view(read_blob, tasks[-1][0], records[selection.stop]), records, selection)
+            (
+                await _rewind_view(read_blob, tasks[-1][0], records[selection.stop], missing_partitions),
+                records,
+                selection,
+            )
         )
     tasks.reverse()
     check_in_count = sum(record.summary.check_in_count for record in records[1:])
@@ -126,7 +141,7 @@ async def audit_log(
 
         async def run_task(task_view: View, selection: slice) -> AuditReport:
             async with slots:
-                return await _audit_rounds(read_blob, task_view, records, selection)
+                return await _audit_rounds(read_blob, task_view, records, selection, missing_partitions)
 
         started = [asyncio.create_task(run_task(task_view, selection)) for task_view, _, selection in tasks]
         try:
@@ -137,21 +152,25 @@ async def audit_log(
     else:
         executor = ProcessPoolExecutor(count_cores(), multiprocessing.get_context("spawn"))
         try:
-            futures = [executor.submit(_connect_and_audit, config, *task) for task in tasks]
+            futures = [
+                executor.submit(_connect_and_audit, config, *task, missing_partitions) for task in tasks
+            ]
             reports = await asyncio.gather(*map(asyncio.wrap_future, futures))
         finally:
             executor.shutdown(cancel_futures=True)
-    return AuditReport.merge_reports(reports)
+    return replace(AuditReport.merge_reports(reports), missing_partitions=missing_partitions)
 
 
-async def _rewind_view(read_blob: BlobReader, view: View, record: RoundRecord) -> View:
+async def _rewind_view(
+    read_blob: BlobReader, view: View, record: RoundRecord, missing_partitions: tuple[int, ...]
+) -> View:
     """Return `view` with each log ending in the round of `record`, or before it.
 
     A log links backwards, so a task would otherwise read all later rounds to reach its own.
     """
     update_segments, heads = {ref.partition: ref for ref in record.update_segments}, []
     for index, head in enumerate(view.heads):
-        newest = update_segments.get(index, head.position.newest)
+        newest = None if index in missing_partitions else update_segments.get(index, head.position.newest)
         while newest and newest.partition == index and newest.round_id > record.summary.round_id:
             newest = decode_stored(await read_blob(newest), LogEntry).previous
         heads.append(replace(head, position=replace(head.position, newest=newest)))
@@ -159,20 +178,24 @@ async def _rewind_view(read_blob: BlobReader, view: View, record: RoundRecord) -
 
 
 async def _audit_rounds(
-    read_blob: BlobReader, view: View, records: list[RoundRecord], selection: slice
+    read_blob: BlobReader,
+    view: View,
+    records: list[RoundRecord],
+    selection: slice,
+    missing_partitions: tuple[int, ...],
 ) -> AuditReport:
     """Audit the rounds of `records[selection]` after its first. The last call includes the open round."""
     selected = records[selection]
     last_round_id = view.round.round_id if selected[-1] is records[-1] else selected[-1].summary.round_id
     round_ids = range(selected[0].summary.round_id + 1, last_round_id + 1)
     checker = LogChecker(read_blob, view, {record.summary.round_id: record for record in records})
-    first_round_id = max(
-        [await checker.check_partition(index, round_ids) for index in range(len(view.heads))]
-    )
+    partitions = [index for index in range(len(view.heads)) if index not in missing_partitions]
+    first_round_id = max([await checker.check_partition(index, round_ids) for index in partitions])
     readers: defaultdict[int, VersionReader] = defaultdict(lambda: VersionReader(read_blob))  # By model id.
     reports = [AuditReport(0, len(checker.violations), checker.violations)]
     for previous, record in pairwise(selected):
-        if record.summary.round_id >= first_round_id:
+        has_logs = all(ref.partition not in missing_partitions for ref in record.update_segments)
+        if record.summary.round_id >= first_round_id and has_logs:
             reports.append(await _audit_record(read_blob, readers, view, previous, record, checker))
     return AuditReport.merge_reports(reports)
 
@@ -214,11 +237,17 @@ async def _audit_record(
 
 
 def _connect_and_audit(
-    config: ClientConfig, view: View, records: list[RoundRecord], selection: slice
+    config: ClientConfig,
+    view: View,
+    records: list[RoundRecord],
+    selection: slice,
+    missing_partitions: tuple[int, ...],
 ) -> AuditReport:
     async def run_audit() -> AuditReport:
         async with OperatorClient(config, timeout_s=TIMEOUT_S) as client:
-            return await _audit_rounds(RemoteLog(client).read_blob, view, records, selection)
+            return await _audit_rounds(
+                RemoteLog(client).read_blob, view, records, selection, missing_partitions
+            )
 
     return asyncio.run(run_audit())
 

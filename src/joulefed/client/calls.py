@@ -66,9 +66,11 @@ async def call_endpoint(
     url, headers = worker_url + endpoint.path, {MIN_VERSION_HEADER: str(min_version), **(extra_headers or {})}
     if generation is not None:
         headers[GENERATION_HEADER] = str(generation)
-    body, query = (None, msgspec.to_builtins(parameters))
     if endpoint.method == "POST":
         body, query = msgspec.json.encode(parameters), None
+    else:
+        fields = msgspec.to_builtins(parameters).items()
+        body, query = None, {name: "true" if value is True else value for name, value in fields}
     status, content = await send_http_request(
         session,
         url,

@@ -286,9 +286,15 @@ class OperatorClient(AsyncClosable):
 
     async def get_available_fleet(self) -> operator.Fleet:
         """Like `get_fleet`, but leave out the groups that have lost their majority."""
-        if self.membership.groups and describe_lost_groups(await self.get_replicas()):
+        if await self.list_lost_partitions():
             return await self.call_endpoint(endpoints.FLEET, operator.FleetQuery(is_partial=True))
         return await self.get_fleet()
+
+    async def list_lost_partitions(self) -> tuple[int, ...]:
+        """Return the partitions of the groups that have no majority of ready replicas."""
+        names = describe_lost_groups(await self.get_replicas()) if self.membership.groups else {}
+        groups = (group for group in self.membership.groups if group.name in names)
+        return tuple(sorted(partition for group in groups for partition in group.partitions))
 
     async def fetch_gateway_generations(self) -> dict[tuple[str, str], int]:
         """Return, by farm and gateway, the newest stored member generation that a reachable worker knows."""
@@ -318,8 +324,10 @@ class OperatorClient(AsyncClosable):
         return (await self.call_endpoint(endpoints.SENSORS, query)).sensors
 
     async def list_batteries(self, farm_id: str | None = None, limit: int = 100) -> operator.BatteryList:
-        """Return the `limit` batteries that will run out first."""
-        return await self.call_endpoint(endpoints.BATTERIES, operator.BatteryQuery(farm_id, limit))
+        """Return the `limit` batteries that will run out first; without `farm_id`, not a lost group's."""
+        is_partial = farm_id is None and bool(await self.list_lost_partitions())
+        query = operator.BatteryQuery(farm_id, limit, is_partial)
+        return await self.call_endpoint(endpoints.BATTERIES, query)
 
     async def explain_sensor(self, sensor_id: str, farm_id: str | None = None) -> operator.SensorExplanation:
         matches = (

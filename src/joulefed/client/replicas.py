@@ -116,6 +116,13 @@ def describe_lost_groups(replicas: Sequence[ReplicaStatus]) -> dict[str, str]:
     }
 
 
+def describe_missing_partitions(partitions: Sequence[int]) -> list[str]:
+    """Return a note for a result that omits `partitions`, if there are any."""
+    numbers = " ".join(map(str, partitions))
+    note = f"a group has lost its majority, so the farms of partitions {numbers} are left out"
+    return [note] if partitions else []
+
+
 def mark_lost_majority(replicas: list[ReplicaStatus]) -> list[ReplicaStatus]:
     """Give the state `no_majority` to each of `replicas` that runs, but cannot serve without the others."""
     voters = [item for item in replicas if item.is_voter and item.member_state is not MemberState.REGISTERED]

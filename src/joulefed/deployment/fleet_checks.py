@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from joulefed.audit.auditor import RemoteLog
 from joulefed.client.operator import OperatorClient
+from joulefed.client.replicas import describe_missing_partitions
 from joulefed.coordinator.log.history import find_record
 from joulefed.coordinator.log.records import View
 from joulefed.deployment.access import find_authority
@@ -71,15 +72,6 @@ def list_gateways(fleet: Fleet, config_path: Path) -> list[tuple[str, GatewayLoa
     ]
 
 
-def describe_missing_farms(fleet: Fleet) -> list[str]:
-    partitions = " ".join(map(str, fleet.missing_partitions))
-    return (
-        [f"a group has lost its majority, so the farms of partitions {partitions} are left out"]
-        if partitions
-        else []
-    )
-
-
 async def check_fleet(client: OperatorClient, config_path: Path) -> list[Finding]:
     """Name the gateways that need attention, and report old versions with plot blocks."""
     fleet, view = await client.get_available_fleet(), await RemoteLog(client).read_view()
@@ -89,7 +81,10 @@ async def check_fleet(client: OperatorClient, config_path: Path) -> list[Finding
         for problem in () if gateway.is_revoked else find_gateway_problems(gateway, fleet.is_restored):
             names_by_problem[problem].append(repr(f"{farm_id}/{gateway.gateway_id}"))
     fix = "start the replicas that `joulefed status` shows as not ready"
-    findings = [Finding("groups", Severity.FAILED, detail, fix) for detail in describe_missing_farms(fleet)]
+    findings = [
+        Finding("groups", Severity.FAILED, detail, fix)
+        for detail in describe_missing_partitions(fleet.missing_partitions)
+    ]
     for problem, names in names_by_problem.items():
         listed = ", ".join(names[:MAX_NAME_COUNT]) + ", ..." * (len(names) > MAX_NAME_COUNT)
         findings.append(replace(problem, detail=f"{len(names)} with {problem.detail}: {listed}"))

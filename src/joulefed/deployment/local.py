@@ -121,7 +121,7 @@ class LocalCluster:
             f"replica-{len(self.replica_configs) + 1}", host, port or self._reserve_ports()
         )
         seeds = (*MembershipCache(self.client_config).membership.addresses, address)
-        fields = {**self._common_fields, "replicas": seeds, **overrides}
+        fields = {**self._common_fields, "replicas": seeds, "groups": None, **overrides}
         self.replica_configs[address.name] = self._create_replica_config(address, fields)
         return address.name
 

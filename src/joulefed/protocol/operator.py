@@ -116,6 +116,7 @@ class SensorQuery(Parameters, frozen=True):
 class BatteryQuery(Parameters, frozen=True):
     farm_id: Name | None = None
     limit: Annotated[int, Meta(ge=1, le=MAX_LISTED_BATTERY_COUNT)] = 100
+    is_partial: bool = False  # As in `FleetQuery`.
 
 
 class BlobQuery(Parameters, frozen=True):
@@ -585,6 +586,7 @@ class BatteryStatus(Result, frozen=True, gc=False):
 class BatteryList(Result, frozen=True):
     batteries: list[BatteryStatus]  # By `days_left`, `is_silent` and `charge_percent`.
     sensor_count: int  # Including those beyond the query's limit.
+    missing_partitions: tuple[int, ...] = ()  # See `FleetQuery.is_partial`.
 
 
 class SensorExplanation(Result, frozen=True, kw_only=True):

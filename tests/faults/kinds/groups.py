@@ -4,6 +4,9 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 
+from msgspec.structs import replace
+
+from joulefed.config import get_seed_fields
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.membership import Group, Membership
@@ -137,6 +140,7 @@ async def _run_change(
     lists = (MembershipCache(configs[name]).membership for name in harness.replicas)
     registered = max(lists, key=lambda item: item.generation)
     for replica in new_replicas:
+        configs[replica.name] = replace(configs[replica.name], **get_seed_fields(registered))
         MembershipCache(configs[replica.name]).adopt_membership(registered)
         harness.replicas[replica.name] = replica
         replica.start()

@@ -7,6 +7,8 @@ import typer
 from joulefed.audit.auditor import AuditReport, audit_cluster
 from joulefed.cli.connection import call_cluster, load_client_config
 from joulefed.cli.output import ConfigOption, JsonOption, print_json
+from joulefed.client.replicas import describe_missing_partitions
+from joulefed.errors import UnavailableError
 
 
 def describe_recomputation(report: AuditReport) -> str:
@@ -27,7 +29,9 @@ def run_command(
     as_json: JsonOption = False,
 ) -> None:
     """Replay the retained log against the promises and recompute each version. Exits 1 on a violation."""
-    report = call_cluster(config, lambda _: audit_cluster(load_client_config(config), rounds))
+    report = call_cluster(
+        config, lambda _: audit_cluster(load_client_config(config), rounds, is_partial=True)
+    )
     if as_json:
         print_json(report)
     else:
@@ -40,3 +44,5 @@ def run_command(
         )
     if report.violations:
         raise typer.Exit(1)
+    for note in describe_missing_partitions(report.missing_partitions):
+        raise UnavailableError(f"the audit is incomplete: {note}, and so is each round with their updates")

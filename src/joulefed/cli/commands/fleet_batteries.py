@@ -15,6 +15,7 @@ from joulefed.cli.output import (
     print_notes,
     print_table,
 )
+from joulefed.client.replicas import describe_missing_partitions
 from joulefed.csv_files.writer import SpreadsheetWriter
 from joulefed.errors import InputError
 from joulefed.protocol.operator import MAX_LISTED_BATTERY_COUNT, BatteryQuery, BatteryStatus
@@ -42,6 +43,7 @@ def run_command(
         SpreadsheetWriter(get_result_stream(), header).write_columns(*zip(*rows, strict=True))
     else:
         print_table(header, rows)
+    print_notes(describe_missing_partitions(result.missing_partitions))
     if not rows:
         print_notes([f"no sensor {'' if farm is None else f'of farm {farm!r} '}has reported its battery"])
     elif result.sensor_count > len(rows):

@@ -17,8 +17,9 @@ from joulefed.cli.output import (
     print_table,
 )
 from joulefed.client.operator import OperatorClient
+from joulefed.client.replicas import describe_missing_partitions
 from joulefed.csv_files.writer import SpreadsheetWriter
-from joulefed.deployment.fleet_checks import describe_missing_farms, is_contact_unknown, list_gateways
+from joulefed.deployment.fleet_checks import is_contact_unknown, list_gateways
 from joulefed.errors import InputError
 from joulefed.gateway.wall_clock import describe_offset, format_duration
 from joulefed.protocol.operator import GatewayLoad, GatewayModel
@@ -35,7 +36,7 @@ def run_command(
     if as_csv and as_json:
         raise InputError("--csv and --json exclude each other")
     fleet = call_cluster(config_path, OperatorClient.get_available_fleet)
-    print_notes(describe_missing_farms(fleet))
+    print_notes(describe_missing_partitions(fleet.missing_partitions))
     gateways = list_gateways(fleet, config_path)
     rows = [{"farm_id": farm_id, **asdict(gateway)} for farm_id, gateway in gateways]
     if as_json:

@@ -62,13 +62,25 @@ export function renderStatus(status) {
 }
 
 export function renderReplicas(replicas) {
-  const createItem = ({ name, is_ready, state, detail, partitions }) =>
-    is_ready
-      ? createElement("li", { class: "good", title: `owns partitions [${partitions}]` }, `${name}: ready`)
-      : createElement("li", { class: "bad", title: detail }, `${name}: not ready (${state.replaceAll("_", " ")})`);
+  const createItem = ({ name, group, is_ready, state, detail, partitions }) => {
+    const label = group ? `${name} (${group})` : name;
+    return is_ready
+      ? createElement("li", { class: "good", title: `owns partitions [${partitions}]` }, `${label}: ready`)
+      : createElement("li", { class: "bad", title: detail }, `${label}: not ready (${state.replaceAll("_", " ")})`);
+  };
   setContent("replicas", ...replicas.map(createItem));
   const survivor = replicas.find((replica) => replica.state === "no_majority");
-  setContent("majority", survivor ? `No round can run, because ${survivor.detail}.` : "");
+  const isStopped = survivor && !replicas.some((replica) => replica.is_ready);
+  setContent("majority", isStopped ? `No round can run, because ${survivor.detail}.` : describeLostGroups(replicas));
+}
+
+function describeLostGroups(replicas) {
+  const isLost = (name) => {
+    const members = replicas.filter((replica) => replica.group === name);
+    return 2 * members.filter((replica) => replica.is_ready).length <= members.length;
+  };
+  const names = [...new Set(replicas.map((replica) => replica.group))].filter((name) => name && isLost(name));
+  return names.map((name) => `${name} has lost its majority: rounds and this page leave out its farms.`).join(" ");
 }
 
 function describeOutcome(round) {

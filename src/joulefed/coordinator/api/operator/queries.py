@@ -139,7 +139,7 @@ class Queries:
     async def compare_models(self, parameters: operator.Parameters) -> operator.ModelComparisons:
         """Compare each candidate with the serving model of its kind, on the same held-out labels."""
         control = self._tracker.view.control
-        parts = await self._ask_owners(endpoints.PARTITION_FIGURES, parameters)
+        parts, _ = await self._ask_owners(endpoints.PARTITION_FIGURES, parameters)
         figures = [msgspec.msgpack.decode(part, type=GatewayFigures) for part in parts]
         comparisons = []
         for model_id, model in control.active_models.items():
@@ -150,53 +150,62 @@ class Queries:
         return operator.ModelComparisons(comparisons)
 
     async def _ask_owners(
-        self, endpoint: Endpoint[ParametersT, ResultT], parameters: ParametersT, farm_id: str | None = None
-    ) -> list[ResultT]:
-        """Return the answer of each partition's owner; with `farm_id`, only that of the farm's partition."""
-        count = len(self._tracker.view.heads)
-        partitions = range(count) if farm_id is None else [compute_partition(farm_id, count)]
-        return await asyncio.gather(
-            *(self._worker.call_owner(index, endpoint, parameters, OWNER_TIMEOUT_S) for index in partitions)
-        )
+        self,
+        endpoint: Endpoint[ParametersT, ResultT],
+        parameters: ParametersT,
+        partition: int | None = None,
+        is_partial: bool = False,
+    ) -> tuple[list[ResultT], tuple[int, ...]]:
+        """Return the answers of all owners, or of `partition`'s, and the partitions that gave none.
+
+        Only with `is_partial`, and only in a group, may a partition give none.
+        """
+
+        async def ask_owner(index: int) -> ResultT | None:
+            try:
+                return await self._worker.call_owner(index, endpoint, parameters, OWNER_TIMEOUT_S)
+            except UnavailableError:
+                if is_partial and self._worker.cluster_membership.find_group(index):
+                    return None
+                raise
+
+        partitions = range(len(self._tracker.view.heads)) if partition is None else [partition]
+        answers = dict(zip(partitions, await asyncio.gather(*map(ask_owner, partitions)), strict=True))
+        missing = tuple(index for index, answer in answers.items() if answer is None)
+        return [answer for answer in answers.values() if answer is not None], missing
+
+    def _find_partition(self, farm_id: str | None) -> int | None:
+        return None if farm_id is None else compute_partition(farm_id, len(self._tracker.view.heads))
 
     async def get_fleet(self, query: operator.FleetQuery) -> operator.Fleet:
         """Return each farm's activity and gateway load, and a histogram of the sensors' budgets."""
         count = len(self._tracker.view.heads)
         if query.partition is not None and query.partition >= count:
             raise InputError(f"partition={query.partition} is not below partition_count={count}")
-        missing = []
-
-        async def fetch_part(index: int) -> operator.Fleet | None:
-            try:
-                return await self._worker.call_owner(
-                    index, endpoints.PARTITION_FLEET, operator.Parameters(), OWNER_TIMEOUT_S
-                )
-            except UnavailableError:
-                if not query.is_partial or self._worker.cluster_membership.find_group(index) is None:
-                    raise
-                missing.append(index)
-                return None
-
-        partitions = range(count) if query.partition is None else [query.partition]
-        parts = list(filter(None, await asyncio.gather(*map(fetch_part, partitions))))
+        parts, missing = await self._ask_owners(
+            endpoints.PARTITION_FLEET, operator.Parameters(), query.partition, query.is_partial
+        )
         farms = sorted((farm for part in parts for farm in part.farms), key=lambda farm: farm.farm_id)
         energy_counts = list(map(sum, zip(*(part.energy_counts for part in parts), strict=True)))
         round_id = self._tracker.view.control.restored_round_id
         fleet = operator.Fleet(farms, energy_counts, is_restored=round_id > 0, restored_round_id=round_id)
-        return (
-            replace(fleet, partition_count=count, missing_partitions=tuple(sorted(missing)))
-            if missing
-            else fleet
-        )
+        return replace(fleet, partition_count=count, missing_partitions=missing) if missing else fleet
 
     async def explain_sensors(self, query: operator.SensorQuery) -> operator.SensorList:
         """Return the budget, the costs and the last decision of a sensor, or of a farm's sensors."""
-        parts = await self._ask_owners(endpoints.PARTITION_SENSORS, query, query.farm_id)
+        parts, _ = await self._ask_owners(
+            endpoints.PARTITION_SENSORS, query, self._find_partition(query.farm_id)
+        )
         return operator.SensorList([sensor for part in parts for sensor in part.sensors][: query.limit])
 
     async def list_batteries(self, query: operator.BatteryQuery) -> operator.BatteryList:
         """List the sensors whose batteries will run out first."""
-        parts = await self._ask_owners(endpoints.PARTITION_BATTERIES, query, query.farm_id)
+        parts, missing = await self._ask_owners(
+            endpoints.PARTITION_BATTERIES,
+            replace(query, is_partial=False),
+            self._find_partition(query.farm_id),
+            query.is_partial,
+        )
         batteries = sorted(
             (battery for part in parts for battery in part.batteries),
             key=lambda item: (
@@ -206,7 +215,9 @@ class Queries:
                 item.charge_percent,
             ),
         )
-        return operator.BatteryList(batteries[: query.limit], sum(part.sensor_count for part in parts))
+        return operator.BatteryList(
+            batteries[: query.limit], sum(part.sensor_count for part in parts), missing
+        )
 
     async def get_metadata(self, _: operator.Parameters) -> bytes:
         """Return every metadata value as MessagePack, for audits and backups."""
