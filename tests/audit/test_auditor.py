@@ -2,6 +2,7 @@ import asyncio
 from collections import Counter
 from unittest.mock import AsyncMock, Mock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -12,15 +13,18 @@ from joulefed.client.operator import OperatorClient
 from joulefed.coordinator.log.formats import AcceptedBatch, PlanEntry
 from joulefed.coordinator.log.records import Head, encode_stored
 from joulefed.coordinator.state.exclusions import end_quarantine, start_exclusions
+from joulefed.coordinator.state.outcomes import summarize_round
 from joulefed.coordinator.state.segments import build_registration
 from joulefed.errors import InputError
+from joulefed.learning.aggregation import Update, build_batch
 from joulefed.planner.types import Plan
-from joulefed.protocol.messages import Battery
-from joulefed.protocol.outcomes import Mode, RoundPhase
+from joulefed.protocol.messages import Accepted, Battery, Declare, ModelDeclaration
+from joulefed.protocol.outcomes import LabelPolicy, Mode, RoundPhase
 from joulefed.storage.refs import BlobKind, BlobRef
+from tests.coordinator.state.test_model_commands import add_model
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
-from tests.support.memory_log import GATEWAY, build_segment, start_round
-from tests.support.messages import build_check_ins, build_constant_batch
+from tests.support.memory_log import GATEWAY, MemoryLog, build_segment, start_round
+from tests.support.messages import GATEWAY_PROFILE, build_check_ins, build_constant_batch
 
 
 async def find_violations(log):
@@ -54,6 +58,53 @@ async def test_wrong_outcome_is_a_violation(sensor_ids, falsification, expected)
     log.send_request(build_constant_batch(1, 0, sensor_ids))
     await log.end_round(**falsification)
     assert expected in await find_violations(log)
+
+
+def start_round_of_two_models(update_count):
+    """Return a log in which model 0 has its quorum of 3, and `frost` has `update_count` updates of 2."""
+    log = MemoryLog()
+    add_model(log, "frost", label_kind="frost")
+    models = (ModelDeclaration(1, LabelPolicy.RANDOMIZED),)
+    log.send_request(Declare(log.connect_gateway(), 1, GATEWAY_PROFILE, models=models))
+    log.open_round()
+    sensor_ids = [[], []]
+    while len(sensor_ids[0]) < 3 or len(sensor_ids[1]) < 2:
+        jobs = log.send_request(build_check_ins("abcdefghijkl", sequence=1)).job_terms
+        sensor_ids = [[job.sensor_id for job in jobs if job.model_id == model_id] for model_id in (0, 1)]
+        log.now_s += 5.0
+        assert log.now_s < 500
+    update = Update(np.arange(4, dtype=np.uint32), np.full((4, 16), 0.5, np.float32), 1.0)
+    batch = replace(build_batch(1, 0, dict.fromkeys(sensor_ids[1][:update_count], update)), model_id=1)
+    for reply in log.send_requests([build_constant_batch(1, 0, sensor_ids[0][:3]), batch]):
+        assert isinstance(reply, Accepted)
+    return log
+
+
+@pytest.mark.parametrize(
+    ("update_count", "falsification", "expected"),
+    [
+        (2, {}, ""),
+        (1, {}, ""),
+        (2, {"version": 2}, "model 'frost': forward"),
+        (2, {"update_count": 3}, "model 'frost': saved: the record counts 3"),
+        (1, {"phase": RoundPhase.PUBLISHED, "version": 1}, "model 'frost': whole: published with 1 updates"),
+        (1, {"phase": None}, "model 1, which was not due"),
+    ],
+)
+async def test_wrong_outcome_of_an_added_model_is_a_violation(update_count, falsification, expected):
+    log = start_round_of_two_models(update_count)
+    first, second = summarize_round(log.view, log.now_s).models
+    assert (first.version, second.version) == (1, update_count - 1)
+    await log.end_round(models=(first, replace(second, **falsification)))
+    violations = await find_violations(log)
+    assert expected in violations and bool(violations) == bool(expected)
+
+
+async def test_wrong_weights_of_each_model_are_a_violation():
+    log = start_round_of_two_models(2)
+    await log.end_round(weight_error=1e-5)
+    violations = await find_violations(log)
+    assert "of model 'default' differs" in violations and "of model 'frost' differs" in violations
 
 
 async def test_update_accepted_twice_is_a_violation():
