@@ -70,7 +70,8 @@ class Setup(msgspec.Struct, frozen=True):
     uses_proxies: bool = True
     uses_disk_images: bool = False
     planted_bug: str = ""
-    changes_models: bool = False  # An operator adds, promotes and retires models throughout the faults.
+    adds_models: bool = False  # Before the faults.
+    changes_models: bool = False  # With `adds_models`: others are added, promoted and retired throughout.
     # Unless 0, a batch with larger sums is staged.
     max_inline_sums_bytes: int = 0
 

@@ -65,11 +65,10 @@ async def run_schedule(schedule: Schedule, directory: Path) -> Result:
         try:
             await run_stage(harness, "start", publish_first_round(harness, schedule.setup.device_transports))
             model_operator = ModelOperator(harness, schedule.setup.seed)
-            if schedule.setup.changes_models:
-                await run_stage(harness, "add a model", model_operator.start())
+            if schedule.setup.adds_models:
+                await run_stage(harness, "add models", model_operator.start(schedule.setup.changes_models))
             await _inject_faults(harness, schedule)
-            if schedule.setup.changes_models:
-                await run_stage(harness, "finish the model changes", model_operator.stop())
+            await run_stage(harness, "finish the model changes", model_operator.stop())
             healed_at_s = time.monotonic()
             harness.opens_rounds_early = not schedule.recovers_without_operator
             await run_stage(harness, "publish after healing", harness.wait_for_new_versions())

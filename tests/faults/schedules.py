@@ -116,12 +116,10 @@ def add_cohorts(setup: Setup) -> Setup:
 def add_model_changes(schedule: Schedule) -> Schedule:
     """Up to three models share the fleet, and change throughout the faults.
 
-    The history has no place for an added model that a restore loses, so a restart replaces each restore.
+    The history cannot express a model that a restore loses, so a schedule with one keeps two fixed models.
     """
-    steps = [
-        replace(step, kind="cut_all_power") if step.kind in RESTORE_KINDS else step for step in schedule.steps
-    ]
-    return replace(schedule, setup=replace(schedule.setup, changes_models=True), steps=steps)
+    has_restore = any(step.kind in RESTORE_KINDS for step in schedule.steps)
+    return replace(schedule, setup=replace(schedule.setup, adds_models=True, changes_models=not has_restore))
 
 
 def create_schedule(seed: int, chosen_kinds: list[str] | None = None, replica_count: int = 3) -> Schedule:

@@ -53,7 +53,7 @@ SCHEDULES = {
         [Step("kill_replica", Trigger.WAKE_STORM, 0.5), Step("cut_power", Trigger.SEGMENT_WRITTEN, 0.5)],
     ),
     "several_models": (
-        replace(QUICK_SETUP, changes_models=True),
+        replace(QUICK_SETUP, adds_models=True, changes_models=True),
         [
             Step("kill_replica", Trigger.UPLOAD_PEAK, 0.5),
             Step("pause_replica_for_a_round", Trigger.RECORD_WRITTEN),

@@ -10,6 +10,7 @@ from itertools import pairwise
 from msgspec.structs import asdict, replace
 
 from joulefed.protocol.messages import Batch, CheckIns, Decisions, FetchModel, RoundChanged, WatchRound
+from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import Mode, RoundPhase
 from tests.faults.checker.evidence import Evidence, Violation
 from tests.faults.history import Exchange, History, RoundOutcome
@@ -56,7 +57,12 @@ def check_model_outcomes(evidence: Evidence) -> Iterator[Violation]:
     for previous, outcome in pairwise(outcomes):
         versions = {part.model_id: part.version for part in previous.models} or {0: previous.version}
         for part in outcome.models:
-            if part.version != versions.get(part.model_id, 0) + (part.phase == RoundPhase.PUBLISHED):
+            step = part.version - versions.get(part.model_id, 0)
+            if not (
+                step > 0
+                if outcome.kind == RoundKind.RESTORE
+                else step == (part.phase == RoundPhase.PUBLISHED)
+            ):
                 yield Violation(
                     "forward.wrong_model_version", f"{part} of {outcome.round_id} follows {versions}"
                 )

@@ -31,15 +31,17 @@ class ModelOperator:
         self._is_stopping = False
         self._task: asyncio.Task | None = None
 
-    async def start(self) -> None:
-        """Add a model that stays, and then begin to replace others."""
+    async def start(self, changes_models: bool) -> None:
+        """Add a model that stays, and with `changes_models` begin to replace others."""
         await self._add_model("frost", "frost")
-        self._task = self._harness.fleet.context.start_task(self._replace_models())
+        if changes_models:
+            self._task = self._harness.fleet.context.start_task(self._replace_models())
 
     async def stop(self) -> None:
         """Finish the current replacement, which leaves the default model unretired."""
         self._is_stopping = True
-        await self._task
+        if self._task is not None:
+            await self._task
 
     async def _replace_models(self) -> None:
         for number in itertools.count():
