@@ -15,7 +15,7 @@ from joulefed.protocol import endpoints
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.messages import CheckIns, Decisions
 from joulefed.protocol.operator import Parameters
-from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from joulefed.protocol.outcomes import DecisionReason, RoundPhase
 from tests.faults.harness import Harness, record_outcomes, retry_until_available
 from tests.faults.history import Pause, RaisedReserve
 from tests.faults.injection.network import OPERATOR_GROUP, Flow, Rule, Service
@@ -51,13 +51,10 @@ class ProbeSensors:
         return self._context.start_task(self.gateway.client.inner.send_request(CheckIns(0, check_ins)))
 
     async def obtain_jobs(self) -> tuple[int, int, list[str]]:
-        """Check in until some have a job. Return its round, its base version and their ids."""
+        """Check in until some have a job of model 0. Return its round, its base version and their ids."""
         while True:
             if isinstance(reply := await self.send_check_ins(9.0), Decisions):
-                decisions = zip(self._sensors, reply.decisions, strict=True)
-                if sensor_ids := [
-                    sensor.sensor_id for sensor, item in decisions if item.mode != Mode.SIT_OUT
-                ]:
+                if sensor_ids := [job.sensor_id for job in reply.job_terms if job.model_id == 0]:
                     return reply.status.round_id, reply.status.version, sensor_ids
             await asyncio.sleep(0.1)
 
