@@ -42,7 +42,7 @@ Every owner counts the missing updates whenever any head changes, so the first v
 - **One pruning floor for all models.** Blobs are deleted by kind and round, so the first version deleted only the rounds that no model needed. The guide's own last step, retiring `default`, then kept every later version of
   every model on disk. Each added model now has its own kind of blob, `model-<id>`, and the floors of the storage layer did the rest.
 - **Candidates at a lower priority.** Equal priorities take turns, so a candidate could cost the serving model a round. Giving it a lower priority fixed that, but a lower priority may not use the others' margin. With 10 sensors,
-  of which about 7 could train, and three quorums of 2, the candidate got no job in 6 of 6 rounds on real processes. It now only follows the serving models in the order: all three published in 7 of 7 rounds.
+  of which about 7 could train, and three quorums of 2, the candidate got no job in five rounds in a row on real processes. It now only follows the serving models in the order: all three published in 7 of 7 rounds.
 - **Retiring at once.** The guide's test then saw `default` abandoned with one of its two updates saved. The command now waits for the open round. The API still allows it at any time, and the round then does not wait for that model.
 - **Ending a rest off schedule.** While all models rest, the next opening lies in the past. A new model, or a rollback, would have opened a round while the sensors slept. `keep_schedule` moves the opening to their next wake time.
 - **Outliers of `default` only.** Retiring it would have ended the detection, so update sizes are kept per model.
@@ -56,8 +56,6 @@ and applies the budget rules to all jobs together. Of the first 8 seeds, 4 faile
 | --- | --- | --- |
 | 3, 4, 5 | One farm supplied 11 updates for a model's quorum of 20, and 7 for one of 10. The limit on a farm's weight follows its share of the updates, so it could have steered that model | The planner limits a farm's share of each model's quorum. The checker's rule is now per model, and reports the old histories of seeds 4 and 5 |
 | 6 | A repeated decision named a local job of an added model, after the offload's batch had overtaken its hand-over | An update of an added model marks the job as an offload |
-
-RESULTS
 
 The history cannot express a model that a restore loses, so schedules with a restore keep two fixed models. Losing a model and adding it again was tried once, with two real gateways: its forecast number rose, and the audit passed.
 

@@ -53,9 +53,10 @@ class ProbeSensors:
     async def obtain_jobs(self) -> tuple[int, int, list[str]]:
         """Check in until some have a job of model 0. Return its round, its base version and their ids."""
         while True:
-            if isinstance(reply := await self.send_check_ins(9.0), Decisions):
-                if sensor_ids := [job.sensor_id for job in reply.job_terms if job.model_id == 0]:
-                    return reply.status.round_id, reply.status.version, sensor_ids
+            reply = await self.send_check_ins(9.0)
+            jobs = reply.job_terms if isinstance(reply, Decisions) else ()
+            if sensor_ids := [job.sensor_id for job in jobs if job.model_id == 0]:
+                return reply.status.round_id, reply.status.version, sensor_ids
             await asyncio.sleep(0.1)
 
 
