@@ -8,7 +8,7 @@ import pytest
 from joulefed.config import ReplicaAddress
 from joulefed.protocol.speed import Resource
 from joulefed.runtime.http import create_session, send_http_request
-from joulefed.supervisor.speed import meters, monitor, rules
+from joulefed.supervisor.speed import cpu_meter, latency_meters, link_meter, meters, monitor, rules
 from joulefed.tls import create_client_context
 from tests.support.waiting import TIMEOUT_S
 
@@ -53,7 +53,8 @@ def test_each_passed_test_delays_the_next_more_until_they_have_been_rare():
 
 @pytest.fixture
 def short_tests(monkeypatch):
-    monkeypatch.setattr(meters, "TEST_DURATION_S", 0.05)
+    for module in (latency_meters, link_meter):
+        monkeypatch.setattr(module, "TEST_DURATION_S", 0.05)
 
 
 @pytest.mark.parametrize(
@@ -62,11 +63,11 @@ def short_tests(monkeypatch):
     ids=["own load", "another program", "stolen time on the process's clock"],
 )
 async def test_own_load_counts_as_speed_of_the_processor(monkeypatch, own_s, busy_s, expected):
-    monkeypatch.setattr(meters, "count_cores", lambda: 1)
-    meter = meters.CpuMeter(meters.OwnProcesses())
+    monkeypatch.setattr(cpu_meter, "count_cores", lambda: 1)
+    meter = cpu_meter.CpuMeter(meters.OwnProcesses())
     samples = [
-        meters._CpuSample(0.0, {1: 0.0}, 0.0, 0.0, 0.0),
-        meters._CpuSample(1.0, {1: own_s}, busy_s, 0.0, 0.0),
+        cpu_meter._CpuSample(0.0, {1: 0.0}, 0.0, 0.0, 0.0),
+        cpu_meter._CpuSample(1.0, {1: own_s}, busy_s, 0.0, 0.0),
     ]
     monkeypatch.setattr(meter, "_take_sample", Mock(side_effect=samples))
     monkeypatch.setattr(meter, "_run_hashes", lambda _: 0.1)
@@ -77,14 +78,14 @@ async def test_own_load_counts_as_speed_of_the_processor(monkeypatch, own_s, bus
 async def test_own_load_counts_as_speed_of_the_link(short_tests, monkeypatch, carried_bytes, expected):
     counts = iter(range(10**6))
     monkeypatch.setattr(
-        meters, "_read_interface_bytes", lambda: {("eth0", "sent"): carried_bytes * next(counts)}
+        link_meter, "_read_interface_bytes", lambda: {("eth0", "sent"): carried_bytes * next(counts)}
     )
-    monkeypatch.setattr(meters, "send_http_request", lambda *_: asyncio.Future())
-    assert await meters.LinkMeter(Mock(), lambda: PEERS, lambda: 1e9).measure_speed(PEERS) == expected
+    monkeypatch.setattr(link_meter, "send_http_request", lambda *_: asyncio.Future())
+    assert await link_meter.LinkMeter(Mock(), lambda: PEERS, lambda: 1e9).measure_speed(PEERS) == expected
 
 
 async def test_probe_of_the_link_moves_on_from_a_slow_peer(monkeypatch):
-    meter = meters.LinkMeter(Mock(), lambda: PEERS, lambda: 1e9)
+    meter = link_meter.LinkMeter(Mock(), lambda: PEERS, lambda: 1e9)
     monkeypatch.setattr(meter, "MAX_QUEUE_DELAY_S", 0.5)
 
     async def send_echo(peer, _):
@@ -101,7 +102,7 @@ async def test_own_load_counts_as_speed_of_the_disk(
 ):
     monkeypatch.setattr(os, "fsync", lambda _: time.sleep(0.5))
     processes = Mock(read_counters=Mock(side_effect=[{1: 0}, {1: written_bytes}]))
-    assert await meters.DiskMeter(processes, tmp_path).measure_speed([]) == expected
+    assert await latency_meters.DiskMeter(processes, tmp_path).measure_speed([]) == expected
 
 
 async def test_fault_of_all_that_heals_during_a_comparison_marks_no_replica(cluster, monkeypatch):
@@ -125,6 +126,21 @@ async def test_fault_of_all_that_heals_during_a_comparison_marks_no_replica(clus
     await speed_monitor.close()
 
 
+async def test_lack_of_processor_time_does_not_count_against_the_link(cluster):
+    config = cluster.replica_configs["replica-1"]
+    speed_monitor = monitor.SpeedMonitor(Mock(config=config, membership=config.seed_membership), None)
+
+    async def measure_speed(*_):
+        time.sleep(0.3)
+        return 0.05
+
+    for resource in (Resource.CPU, Resource.LINK):
+        speed_monitor._meters[resource] = Mock(measure_speed=measure_speed)
+    assert await speed_monitor._measure_own_speed(Resource.CPU) == 0.05
+    assert await speed_monitor._measure_own_speed(Resource.LINK) == 1.0
+    await speed_monitor.close()
+
+
 async def test_only_a_replica_can_start_a_test_and_bad_requests_are_refused(cluster, operator):
     config = cluster.replica_configs["replica-1"]
     url = cluster.replica_configs["replica-2"].address.supervisor_url
@@ -138,10 +154,10 @@ async def test_only_a_replica_can_start_a_test_and_bad_requests_are_refused(clus
             config.tls, monitor.TEST_PATH, b'{"resource":"%b"}' % resource.encode()
         )
         assert status == 200 and 0 <= float(content) <= 1
-    assert await send_request(config.tls, meters.ECHO_PATH, b"data") == (200, b"data")
+    assert await send_request(config.tls, link_meter.ECHO_PATH, b"data") == (200, b"data")
     requests = [
         (cluster.client_config.tls, monitor.TEST_PATH, b'{"resource":"cpu"}'),
-        (cluster.client_config.tls, meters.ECHO_PATH, b"data"),
+        (cluster.client_config.tls, link_meter.ECHO_PATH, b"data"),
         (cluster.client_config.tls, monitor.STATE_PATH, b'{"state":null}'),
         (
             config.tls,
@@ -149,6 +165,6 @@ async def test_only_a_replica_can_start_a_test_and_bad_requests_are_refused(clus
             b'{"state":{"name":"replica-3","resource":"cpu","relative_speed":0}}',
         ),
         (config.tls, monitor.TEST_PATH, b'{"resource":"memory"}'),
-        (config.tls, meters.ECHO_PATH, bytes(meters.MAX_ECHO_BYTES + 2)),
+        (config.tls, link_meter.ECHO_PATH, bytes(link_meter.MAX_ECHO_BYTES + 2)),
     ]
     assert [(await send_request(*request))[0] for request in requests] == [403, 403, 403, 403, 400, 413]

@@ -179,6 +179,11 @@ def test_only_a_faster_standby_takes_over_from_a_slow_owner(owner, slow_names, e
     assert [TakeoverPolicy(name, 0, 2.0).schedule_handover(view, NAMES, 10.0) for name in NAMES] == expected_s
 
 
+def test_standbys_do_not_race_for_the_partition_of_a_slow_owner():
+    view = mark_slow(build_view("a"), "a")
+    assert TakeoverPolicy("c", 0, 2.0).schedule_rebalancing(view, NAMES, 0.0, 0.0) == math.inf
+
+
 def test_slow_replica_reclaims_nothing_but_is_the_last_to_replace_a_failed_owner():
     view = mark_slow(build_view("b"), "a")
     slow = TakeoverPolicy("a", 0, 2.0)

@@ -139,6 +139,8 @@ class TakeoverPolicy(NamedTuple):
         owner = view.heads[self.partition].owner
         if self.name not in ranking or owner not in ranking[ranking.index(self.name) :]:
             return math.inf
+        if owner in view.slow_replicas and self.name not in view.slow_replicas:
+            return math.inf  # All standbys would race. `schedule_handover` gives them turns.
         idle_at_s = (
             round_changed_at_s + FETCH_PERIOD_S / self.time_scale if view.round.has_ended else math.inf
         )

@@ -31,9 +31,13 @@ from joulefed.runtime.retries import RETRY_INTERVAL_S, retry_until_available
 from joulefed.runtime.tasks import BackgroundTasks, gather_or_cancel, wait_for_first
 from joulefed.runtime.timeouts import wait_for_event, wait_for_tick
 from joulefed.storage.slow_replicas import encode_slow_state, parse_slow_states
-from joulefed.supervisor.etcd.admin import EtcdAdmin
+from joulefed.supervisor.etcd.admin import TRANSFER_TIMEOUT_S, EtcdAdmin
 from joulefed.supervisor.etcd.member import EtcdMember
-from joulefed.supervisor.speed import meters, rules
+from joulefed.supervisor.speed import rules
+from joulefed.supervisor.speed.cpu_meter import CpuMeter
+from joulefed.supervisor.speed.latency_meters import DiskMeter, EtcdMeter
+from joulefed.supervisor.speed.link_meter import ECHO_PATH, MAX_ECHO_BYTES, LinkMeter
+from joulefed.supervisor.speed.meters import Meter, OwnProcesses
 from joulefed.supervisor.start_gate.api import GateApi, read_body
 from joulefed.supervisor.start_gate.driver import GateDriver
 from joulefed.supervisor.start_gate.gate import Phase
@@ -43,6 +47,9 @@ TEST_PATH = "/v1/speed/test"
 STATE_PATH = "/v1/speed/state"
 CALL_TIMEOUT_S = 6.0
 WRITE_INTERVAL_S = 0.3
+LAG_SAMPLE_INTERVAL_S = 0.02
+MAX_LAG_FRACTION = 0.4
+START_DELAY_S = 10.0  # The tests would take time from starting workers.
 MAX_REPLY_LAG_S = 0.3
 PROBE_INTERVAL_S = 0.5
 FREQUENT_RESOURCES = (Resource.CPU, Resource.LINK)  # The other probes cost more, and run half as often.
@@ -71,20 +78,21 @@ class SpeedMonitor:
         self._admin = EtcdAdmin(driver.config, context)
         # On a bad link the echoes hang, and would take the open connections that the small requests need.
         self._echo_session = create_session(context)
-        processes = meters.OwnProcesses()
-        self._meters: dict[Resource, meters.Meter] = {
-            Resource.CPU: meters.CpuMeter(processes),
-            Resource.LINK: meters.LinkMeter(self._echo_session, self._list_peers, self._get_link_bps),
-            Resource.DISK: meters.DiskMeter(processes, driver.config.data_directory),
+        processes = OwnProcesses()
+        self._meters: dict[Resource, Meter] = {
+            Resource.CPU: CpuMeter(processes),
+            Resource.LINK: LinkMeter(self._echo_session, self._list_peers, self._get_link_bps),
+            Resource.DISK: DiskMeter(processes, driver.config.data_directory),
         }
         if member is not None:
-            self._meters[Resource.ETCD] = meters.EtcdMeter(self._admin.own_store)
+            self._meters[Resource.ETCD] = EtcdMeter(self._admin.own_store)
+        self._starting_until_s = time.monotonic() + START_DELAY_S
         self._cooldowns = {resource: rules.Cooldown() for resource in Resource}
         self._peer_speeds: dict[str, float] = {}  # Of the last comparison.
 
     def get_routes(self, api: GateApi) -> list[web.RouteDef]:
         return [
-            web.post(meters.ECHO_PATH, partial(self._handle_echo, api)),
+            web.post(ECHO_PATH, partial(self._handle_echo, api)),
             web.post(TEST_PATH, partial(self._handle_test, api)),
             web.post(STATE_PATH, partial(self._handle_state, api)),
         ]
@@ -96,7 +104,10 @@ class SpeedMonitor:
                 logger.warning(
                     "replica_slow", resource=state.resource.value, relative_speed=state.relative_speed
                 )
-                await wait_for_first(self._avoid_etcd_leadership(), self._stay_slow(state))
+                has_stepped_down = asyncio.Event()
+                await wait_for_first(
+                    self._avoid_etcd_leadership(has_stepped_down), self._stay_slow(state, has_stepped_down)
+                )
                 logger.info("replica_recovered")
                 self._peer_speeds = {}
         finally:
@@ -118,11 +129,13 @@ class SpeedMonitor:
         active_until_s = -math.inf
         schedule = itertools.cycle([tuple(self._meters), FREQUENT_RESOURCES])
         while True:
-            is_serving = self._driver.state.phase is Phase.SERVING
-            if is_serving and (self._driver.is_round_active or not self._driver.is_store_available):
-                active_until_s = time.monotonic() + FETCH_PERIOD_S
+            now_s = time.monotonic()
+            if self._driver.state.phase is not Phase.SERVING:
+                self._starting_until_s = now_s + START_DELAY_S
+            elif self._driver.is_round_active or not self._driver.is_store_available:
+                active_until_s = now_s + FETCH_PERIOD_S
             # With fewer than two peers, no majority can be faster.
-            if time.monotonic() > active_until_s or not is_serving or len(self._list_peers()) < 2:
+            if not self._starting_until_s < now_s < active_until_s or len(self._list_peers()) < 2:
                 await wait_for_tick(IDLE_POLL_INTERVAL_S)
                 continue
             if await self._probe_resources(next(schedule)):
@@ -152,7 +165,7 @@ class SpeedMonitor:
 
     async def _test_resource(self, resource: Resource) -> SlowReplica | None:
         """No peer's speed exceeds 1, so a test of this replica alone settles most cases."""
-        own_speed = await self._meters[resource].measure_speed(self._list_peers(), rules.SLOW_FRACTION)
+        own_speed = await self._measure_own_speed(resource, rules.SLOW_FRACTION)
         logger.info("speed_tested", resource=resource.value, speed=round(own_speed, 2))
         if own_speed >= rules.SLOW_FRACTION:
             return None
@@ -168,6 +181,27 @@ class SpeedMonitor:
             return None
         return SlowReplica(self._name, resource, round(statistics.mean(own_speeds) / majority_speed, 2))
 
+    async def _measure_own_speed(self, resource: Resource, target_speed: float = 1.0) -> float:
+        speed = await self._measure_speed(resource, self._list_peers(), target_speed)
+        return 1.0 if speed is None else speed
+
+    async def _measure_speed(
+        self, resource: Resource, peers: Sequence[ReplicaAddress], target_speed: float = 1.0
+    ) -> float | None:
+        """Return None if this process was short of CPU, which makes every other resource seem slow."""
+        started_at_s = time.monotonic()
+        test = asyncio.create_task(self._meters[resource].measure_speed(peers, target_speed))
+        lag_s = 0.0
+        try:
+            while not test.done():
+                due_s = time.monotonic() + LAG_SAMPLE_INTERVAL_S
+                await asyncio.wait([test], timeout=LAG_SAMPLE_INTERVAL_S)
+                lag_s += max(time.monotonic() - due_s, 0.0)
+        finally:
+            test.cancel()
+        is_valid = resource is Resource.CPU or lag_s < MAX_LAG_FRACTION * (time.monotonic() - started_at_s)
+        return test.result() if is_valid else None
+
     async def _compare_speeds(self, resource: Resource) -> float:
         """Run the test on all replicas at once. Return this one's speed, and set `_peer_speeds`.
 
@@ -179,7 +213,7 @@ class SpeedMonitor:
         own_speed = 0.0
         try:
             while True:
-                own_speed = max(own_speed, await self._meters[resource].measure_speed(peers))
+                own_speed = max(own_speed, await self._measure_own_speed(resource))
                 await asyncio.wait([requests], timeout=MAX_REPLY_LAG_S)
                 if requests.done():
                     break
@@ -208,8 +242,11 @@ class SpeedMonitor:
         await wait_for_first(gather_or_cancel(*map(request_test, peers)), has_majority.wait())
         return speeds
 
-    async def _stay_slow(self, state: SlowReplica) -> None:
+    async def _stay_slow(self, state: SlowReplica, has_stepped_down: asyncio.Event) -> None:
         """Return once the replica has recovered. The round's summary names it, so that round ends first."""
+        await wait_for_event(
+            has_stepped_down, TRANSFER_TIMEOUT_S
+        )  # A transfer would drop the takeovers' swaps.
         await self._write_state(state)
         round_id = self._get_active_round_id()
         while round_id is not None and self._get_active_round_id() == round_id:
@@ -228,7 +265,7 @@ class SpeedMonitor:
         await retry_until_available(self._driver.read_metadata)
 
     async def _passes_test(self, resource: Resource) -> bool:
-        own_speed = await self._meters[resource].measure_speed(self._list_peers(), rules.RECOVERED_FRACTION)
+        own_speed = await self._measure_own_speed(resource, rules.RECOVERED_FRACTION)
         if own_speed >= rules.RECOVERED_FRACTION:
             return True
         return rules.has_recovered(await self._compare_speeds(resource), self._peer_speeds.values())
@@ -259,7 +296,7 @@ class SpeedMonitor:
             self._tasks.start_task(write_values())
             await wait_for_event(is_stored, WRITE_INTERVAL_S)
 
-    async def _avoid_etcd_leadership(self) -> NoReturn:
+    async def _avoid_etcd_leadership(self, has_stepped_down: asyncio.Event) -> NoReturn:
         """A transfer may never get through a saturated link. The others' election does not need that link."""
         may_force_election = bool(self._peer_speeds)  # They have just answered, and are a majority.
         others = [item for item in self._driver.membership.addresses if item.name != self._name]
@@ -271,6 +308,7 @@ class SpeedMonitor:
                     if may_force_election:
                         self._member.force_election()
             may_force_election = False
+            has_stepped_down.set()
             await asyncio.sleep(LEADERSHIP_INTERVAL_S)
 
     async def _call_peer(self, peer: ReplicaAddress, path: str, body: bytes) -> bytes | None:
@@ -306,7 +344,7 @@ class SpeedMonitor:
 
     async def _handle_echo(self, api: GateApi, request: web.Request) -> web.Response:
         api.authorize_request(request, Role.REPLICA)
-        return web.Response(body=await request.clone(client_max_size=meters.MAX_ECHO_BYTES + 1).read())
+        return web.Response(body=await request.clone(client_max_size=MAX_ECHO_BYTES + 1).read())
 
     async def _handle_test(self, api: GateApi, request: web.Request) -> web.Response:
         """The caller's link may be the slow one, so the test does not use it."""
@@ -315,7 +353,10 @@ class SpeedMonitor:
         if self._driver.state.phase is not Phase.SERVING or resource not in self._meters:
             raise web.HTTPServiceUnavailable(text=f"{self._name} cannot test resource={resource}")
         peers = [peer for peer in self._list_peers() if peer.name != caller]
-        return web.json_response(await self._meters[resource].measure_speed(peers))
+        speed = await self._measure_speed(resource, peers)
+        return web.json_response(
+            0.0 if speed is None else speed
+        )  # Without a result, it makes no replica slow.
 
     async def _handle_state(self, api: GateApi, request: web.Request) -> web.Response:
         caller = api.authorize_request(request, Role.REPLICA).name
