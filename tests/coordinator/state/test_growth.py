@@ -1,6 +1,6 @@
 from msgspec.structs import replace
 
-from joulefed.coordinator.log.records import CONTROL_KEY, Head, LogPosition
+from joulefed.coordinator.log.records import CONTROL_KEY, Counts, Head, LogPosition, get_head_key
 from joulefed.coordinator.state.growth import build_grown_values
 from joulefed.coordinator.state.rounds import count_farms, open_round
 from joulefed.planner.types import PartitionForecast
@@ -33,3 +33,11 @@ def test_forecast_of_only_the_unsplit_partitions_lowers_no_quorum():
     control = build_grown_values(view, Membership(generation=1, partition_count=4, members=()))[CONTROL_KEY]
     heads = [build_head(2, 1), view.heads[1], Head(), Head()]  # A split starts without estimates.
     assert open_round(replace(view, control=control, heads=heads), 0.0, 0.0).quorum == 100
+
+
+def test_each_update_of_an_added_model_counts_once_after_a_split():
+    position = LogPosition(counts=Counts(update_count=5), added_counts={1: Counts(update_count=3)})
+    view = replace(MemoryLog().view, heads=[Head(position=position)])
+    values = build_grown_values(view, Membership(generation=1, partition_count=2, members=()))
+    view = replace(view, heads=[*view.heads, values[get_head_key(1)]])
+    assert [view.sum_counts(model_id).update_count for model_id in (0, 1)] == [2, 3]

@@ -161,4 +161,4 @@ def _select_farms(source: Ledger, farms: Indexes, gateways: Indexes, sensors: In
 
 
 def _omit_totals(position: LogPosition) -> LogPosition:
-    return replace(position, counts=Counts(), update_segment=None)
+    return replace(position, counts=Counts(), added_counts=None, update_segment=None)
