@@ -6,7 +6,7 @@ import gc
 import os
 import sys
 import threading
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -25,7 +25,12 @@ from joulefed.coordinator.worker.heartbeats import HeartbeatSender
 from joulefed.coordinator.worker.high_water import HighWaterWriter, guard_restored_numbers
 from joulefed.coordinator.worker.members import MemberFollower
 from joulefed.coordinator.worker.partition_worker import Worker
-from joulefed.coordinator.worker.startup import is_reclaiming, wait_for_reclaims
+from joulefed.coordinator.worker.startup import (
+    MAX_HANDSHAKE_PAUSE_S,
+    is_reclaiming,
+    wait_for_owners,
+    wait_for_reclaims,
+)
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import JoulefedError
 from joulefed.protocol.membership import Membership
@@ -64,6 +69,8 @@ async def run_workers(
             await server.start_listening(config, partition, blobs[partition].get_routes())
         if takes_first_port:
             await servers[partitions[0]].start_listening(config, 0, [])
+        for server in servers.values():
+            server.pause_gateway_handshakes(MAX_HANDSHAKE_PAUSE_S)
         polling = asyncio.create_task(members.poll_membership())
         expiry = asyncio.create_task(poll_floors(metadata, blobs))
         await asyncio.gather(*(store.catch_up(is_disk_complete) for store in blobs.values()))
@@ -88,6 +95,7 @@ async def run_workers(
                 lambda: compute_max_rate(tracker.view, config.name, partitions),
             ),
             members.follow_changes(blobs, _report_copied_generation),
+            _admit_gateways(workers, servers.values()),
             HeartbeatSender(config, tracker, workers).send_heartbeats(),
             *(_run_worker(worker, servers[worker.index]) for worker in workers),
         )
@@ -99,6 +107,13 @@ def _list_peers(membership: Membership, own_name: str, partition: int) -> list[t
     others = [address for address in addresses if address.name != own_name]
     others.sort(key=lambda address: (address.name < own_name, address.name))
     return [(address.host, address.get_worker_port(partition)) for address in others[:2]]
+
+
+async def _admit_gateways(workers: Sequence[Worker], servers: Iterable[Server]) -> None:
+    await wait_for_reclaims(workers)
+    await wait_for_owners(workers)
+    for server in servers:
+        server.resume_gateway_handshakes()
 
 
 async def _run_worker(worker: Worker, server: Server) -> None:

@@ -112,10 +112,12 @@ class TlsAcceptor:
             start_handshake()
             return
         self._deferred_handshakes.append(start_handshake)
-        if len(self._deferred_handshakes) == 1 and self._resumption is None:
+        if len(self._deferred_handshakes) == 1:
             self._loop.call_soon(self._start_deferred_handshakes, time.monotonic())
 
     def _start_deferred_handshakes(self, scheduled_at_s: float) -> None:
+        if self._resumption is not None:
+            return
         now_s = time.monotonic()
         end_s = now_s + min(HANDSHAKE_TIME_FRACTION * (now_s - scheduled_at_s), MAX_HANDSHAKE_TIME_S)
         try:

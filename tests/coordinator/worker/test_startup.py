@@ -1,9 +1,11 @@
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from joulefed.coordinator.worker import startup
+from joulefed.errors import UnavailableError
 from tests.support.waiting import TIMEOUT_S
 
 
@@ -28,3 +30,14 @@ async def test_other_work_waits_for_the_replicas_own_partition(monkeypatch, outc
     elif outcome == "lost":
         workers[1].tracker.view.heads[1].owner = "c"
     await asyncio.wait_for(waiting, TIMEOUT_S)
+
+
+@pytest.mark.parametrize(("timeout_s", "call_count"), [(1e3, 3), (0.0, 0)])
+async def test_handshakes_wait_until_each_owner_answers_or_the_timeout(monkeypatch, timeout_s, call_count):
+    monkeypatch.setattr(startup, "MAX_OWNER_WAIT_S", timeout_s)
+    own, standby, _ = create_workers("abc")
+    own.owner = object()
+    replies = [UnavailableError("catching up"), *(SimpleNamespace(is_owner=item) for item in (False, True))]
+    standby.call_owner = AsyncMock(side_effect=replies)
+    await startup.wait_for_owners([own, standby])
+    assert standby.call_owner.await_count == call_count

@@ -42,8 +42,6 @@ from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.tls import VERIFY_NO_CHECK_TIME, create_server_context, has_expired
 
 EXPIRED_STREAM_TIMEOUT_S = 60.0
-# A starting worker could only refuse a gateway, which would then repeat the handshake with another replica.
-MAX_HANDSHAKE_PAUSE_S = 20.0
 MAX_JSON_BYTES = 2**20
 STREAM_ROLES = {STREAM_PROTOCOL_NAME: Role.GATEWAY, PEER_PROTOCOL_NAME: Role.REPLICA}  # By ALPN protocol.
 
@@ -89,17 +87,22 @@ class Server:
         context.verify_flags |= VERIFY_NO_CHECK_TIME
         acceptor = TlsAcceptor(context, create_protocol, HANDSHAKE_TIMEOUT_S, STREAM_PROTOCOL_NAME)
         self._acceptors.append(acceptor)
-        acceptor.pause_deferred_handshakes(MAX_HANDSHAKE_PAUSE_S)
         with translate_errors(OSError, f"cannot listen on {host}:{port}", JoulefedError):
             await acceptor.start_listening(host, port)
+
+    def pause_gateway_handshakes(self, timeout_s: float) -> None:
+        for acceptor in self._acceptors:
+            acceptor.pause_deferred_handshakes(timeout_s)
+
+    def resume_gateway_handshakes(self) -> None:
+        for acceptor in self._acceptors:
+            acceptor.resume_deferred_handshakes()
 
     async def serve_clients(self, worker: Worker) -> None:
         """Answer gateways and operators, and follow revocations and ownership, until cancelled."""
         service = GatewayService(worker, self._renewals.have_same_key)
         self._membership = worker.cluster_membership
         self._apis = (GatewayApi(service, self._pacer), OperatorApi(worker, self._gateway_generations))
-        for acceptor in self._acceptors:
-            acceptor.resume_deferred_handshakes()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._renewals.send_renewals(worker.tracker, worker.blobs.read_blob))
             tasks.create_task(service.uploads.run_admission(self._pacer.measure_queue_delay))
