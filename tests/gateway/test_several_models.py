@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.deployment.gateway_checks import check_jobs
+from joulefed.gateway.backhaul import declarations
 from joulefed.gateway.hooks import GatewayHooks
 from joulefed.gateway.jobs import job_pool
 from joulefed.gateway.store.farm_store import FarmStore
@@ -20,7 +21,7 @@ from joulefed.learning.labels import LabelKey, randomize_labels
 from joulefed.learning.noise import MAX_BALANCE, SPENT_FRACTION
 from joulefed.learning.series import Observations
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.messages import CheckIns, FetchModel, ModelBlocks, ModelStep, StepRequest
+from joulefed.protocol.messages import CheckIns, Declare, FetchModel, ModelBlocks, ModelStep, StepRequest
 from joulefed.protocol.models import ModelFault, get_model_bit
 from joulefed.protocol.outcomes import DecisionReason, LabelPolicy, Mode, RoundPhase
 from joulefed.protocol.sensor_messages import (
@@ -30,6 +31,7 @@ from joulefed.protocol.sensor_messages import (
     ReadingsUpload,
     compute_trainer_id,
 )
+from joulefed.protocol.training import Validation
 from joulefed.sensor.requests import send_request
 from tests.support.added_models import (
     LAYOUT,
@@ -282,6 +284,27 @@ async def test_batches_of_all_models_spend_one_budget(farm, set_models):
     assert [item.noise_std > 0 for item in farm.coordinator.accepted_batches] == [True, True, False]
     balance = load_ledger(farm.directory / "gateway", 0).budget.balance
     assert balance == pytest.approx(MAX_BALANCE * (1 - SPENT_FRACTION) ** 2, abs=1e-3)
+
+
+async def test_results_of_all_models_share_their_declarations(farm, set_models, monkeypatch):
+    monkeypatch.setattr(declarations, "MAX_GATHERING_S", 0.05)
+    gateway = await farm.start_gateway()
+    set_models(HUMIDITY, create_entry(3, "other"))
+    for model_id in (1, 3):
+        await wait_until_trainable(farm, model_id)
+    await wait_until(lambda: find_declaration(farm, 1).validation and find_declaration(farm, 3).validation)
+    farm.coordinator.update_status(phase=RoundPhase.PUBLISHED)
+    await wait_until(lambda: gateway._service.rounds.get_idle_time())
+    for runner in gateway.models.added.values():
+        runner.declared.set_validation(Validation(7))
+        for _ in range(20):  # A declaration that was due would leave meanwhile.
+            await asyncio.sleep(0)
+    await wait_until(lambda: find_declaration(farm, 3).validation == Validation(7))
+    counts = [
+        sum(item.validation == Validation(7) for item in request.models)
+        for request in farm.coordinator.list_requests(Declare)
+    ]
+    assert 1 not in counts
 
 
 async def test_one_held_fetch_brings_the_step_of_every_model(farm, set_models):

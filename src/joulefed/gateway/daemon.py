@@ -59,7 +59,7 @@ class Gateway:
         rounds = RoundTracker(backhaul, clock, config.gateway_id, config.profile, config.farm_id)
         default_view = ModelView(rounds, backhaul, config.default_model)
         sealer = BatchSealer(config, self.readings.wall_clock.get_unix_time)
-        declarer = Declarer(backhaul, default_view, config.profile, sealer.is_formal)
+        declarer = Declarer(backhaul, default_view, clock, config.profile, sealer.is_formal)
         reports = ReportSender(backhaul, rounds, declarer, clock)
         delivery = UpdateDelivery(backhaul, default_view, clock, sealer)
         cores = asyncio.Semaphore(config.core_count)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from joulefed import __version__
 from joulefed.client.gateway import RequestRejectedError
+from joulefed.clock import Clock
 from joulefed.gateway.backhaul.declared_model import DeclaredModel
 from joulefed.gateway.backhaul.round_tracker import ModelView
 from joulefed.gateway.hooks import Backhaul
@@ -26,12 +27,20 @@ from joulefed.protocol.messages import (
 from joulefed.protocol.models import DEFAULT_MODEL_ID
 from joulefed.protocol.outcomes import ErrorCode
 
+GATHERING_FRACTION = 0.1  # Of the time until the next round.
+MAX_GATHERING_S = 60.0  # Real seconds.
+
 
 class Declarer:
     """Declares the newest profile, on a connection number that the coordinator issues at every start."""
 
     def __init__(
-        self, backhaul: Backhaul, default_view: ModelView, profile: GatewayProfile, withholds_results: bool
+        self,
+        backhaul: Backhaul,
+        default_view: ModelView,
+        clock: Clock,
+        profile: GatewayProfile,
+        withholds_results: bool,
     ) -> None:
         settings = default_view.config.settings
         self.is_declared = asyncio.Event()
@@ -43,7 +52,9 @@ class Declarer:
         self._rounds = default_view.rounds
         self._connect_request = Connect(settings.layout, PROTOCOL_VERSION, settings.trainer)
         self._profile = profile
+        self._clock = clock
         self._is_due = asyncio.Event()
+        self._timer: asyncio.TimerHandle | None = None
         self._models: list[DeclaredModel] = []
         self.default = self.add_model(DEFAULT_MODEL_ID)
         self._declared_capacity = profile.capacity
@@ -51,12 +62,26 @@ class Declarer:
 
     def add_model(self, model_id: int) -> DeclaredModel:
         """The model is declared from its first fault or label policy on."""
-        model = DeclaredModel(model_id, self._is_due.set, self.withholds_results)
+        model = DeclaredModel(model_id, self._is_due.set, self._schedule_declaration, self.withholds_results)
         self._models.append(model)
         return model
 
     def remove_model(self, model: DeclaredModel) -> None:
         self._models.remove(model)
+        self._is_due.set()
+
+    def _schedule_declaration(self) -> None:
+        """Gather the results of several models: each declaration repeats all, and costs a commit."""
+        if len(self._models) == 1:
+            self._is_due.set()
+        elif self._timer is None:
+            delay_s = GATHERING_FRACTION * self._rounds.get_idle_time() / self._clock.time_scale
+            self._timer = asyncio.get_running_loop().call_later(
+                min(delay_s, MAX_GATHERING_S), self._end_gathering
+            )
+
+    def _end_gathering(self) -> None:
+        self._timer = None
         self._is_due.set()
 
     def set_profile(self, profile: GatewayProfile) -> None:

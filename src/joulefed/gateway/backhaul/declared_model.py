@@ -31,9 +31,13 @@ class Results(NamedTuple):
 
 class DeclaredModel:
     def __init__(
-        self, model_id: int, request_declaration: Callable[[], None], withholds_results: bool
+        self,
+        model_id: int,
+        request_declaration: Callable[[], None],
+        schedule_declaration: Callable[[], None],
+        withholds_results: bool,
     ) -> None:
-        """`withholds_results` is for a formal budget, which does not cover them."""
+        """`schedule_declaration` may wait for other models. A formal budget `withholds_results`."""
         self.model_id = model_id
         self.on_key_answer: Callable[[LabelKeyState], None] = lambda _: None
         self.is_key_new: Callable[[], bool] = lambda: False
@@ -43,6 +47,7 @@ class DeclaredModel:
         self.results = Results()
         self.sendable_results = Results()
         self._request_declaration = request_declaration
+        self._schedule_declaration = schedule_declaration
         self._withholds_results = withholds_results
         self._label_policy: LabelPolicy | None = None
         self._obstacle: LabelPolicy | None = None
@@ -69,7 +74,7 @@ class DeclaredModel:
         measured_s = max(measured_s, MIN_JOB_TIME_S)
         if not self.job_cpu_s / JOB_TIME_STEP < measured_s < self.job_cpu_s * JOB_TIME_STEP:
             self.job_cpu_s = JOB_TIME_STEP ** round(math.log(measured_s, JOB_TIME_STEP))
-            self._request_declaration()
+            self._schedule_declaration()
 
     def set_obstacle(self, obstacle: LabelPolicy | None) -> None:
         """State why jobs get no labels although the farm has some, or None if they do."""
@@ -116,4 +121,4 @@ class DeclaredModel:
                 scores=sent.scores if sent.scores == results.scores else None,
                 comparison=sent.comparison if results.comparison else None,
             )
-        self._request_declaration()
+        self._schedule_declaration()

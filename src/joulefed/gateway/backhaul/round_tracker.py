@@ -1,5 +1,6 @@
 """The daemon's round core, kept up to date with the coordinator's status."""
 
+import random
 import zlib
 from collections.abc import Callable
 from typing import cast
@@ -26,6 +27,8 @@ from joulefed.protocol.messages import (
 from joulefed.protocol.settings import PrecisionBits
 
 BACKHAUL_TIMEOUT_S = 15.0  # Real seconds until sensors are sent to other gateways: longer than a failover.
+# Of the time from a version to the next round: after the fleet's fetches, and before the leader's decision.
+SCORING_DELAY_FRACTIONS = (0.05, 0.3)
 
 
 class RoundTracker:
@@ -41,6 +44,7 @@ class RoundTracker:
         self._backhaul = backhaul
         self._clock = clock
         self._watched = RoundChanged(self.status)
+        self._scoring_delay_fraction = random.uniform(*SCORING_DELAY_FRACTIONS)
 
     @property
     def status(self) -> RoundStatus:
@@ -89,6 +93,10 @@ class RoundTracker:
     async def wait_until_due(self, get_due_time: Callable[[], float]) -> None:
         while (wait_s := get_due_time() - self._clock.get_time()) > 0:
             await self.core_changes.wait_for_change(wait_s / self._clock.time_scale)
+
+    async def wait_for_scoring_time(self) -> None:
+        """Spread the fleet's declarations. A gateway's models wait equally long, so that they share one."""
+        await self._clock.sleep(self._scoring_delay_fraction * self.get_idle_time())
 
     async def wait_for_round_after(self, round_id: int) -> None:
         await self.changes.wait_until(lambda: self.status.round_id > round_id)

@@ -2,7 +2,6 @@
 
 import itertools
 import math
-import random
 from collections.abc import Callable, Mapping
 from operator import itemgetter
 from typing import NamedTuple
@@ -15,7 +14,6 @@ from joulefed.gateway.jobs.held_out_predictions import HeldOutPredictor
 from joulefed.gateway.jobs.job_labels import Farm
 from joulefed.gateway.jobs.model_runner import ModelRunner, SharedServices
 from joulefed.gateway.jobs.validation import (
-    DELAY_FRACTIONS,
     MIN_LABEL_COUNT,
     LossNoise,
     compute_label_tag,
@@ -62,7 +60,7 @@ class Comparer:
         while True:
             while _are_identical(self._list_contenders(), compared):
                 await rounds.changes.wait_for_change(math.inf)
-            await self._services.clock.sleep(random.uniform(*DELAY_FRACTIONS) * rounds.get_idle_time())
+            await rounds.wait_for_scoring_time()
             compared = self._list_contenders()
             comparison = None
             try:

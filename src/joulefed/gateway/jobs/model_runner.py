@@ -70,9 +70,7 @@ class ModelRunner:
             services.hooks,
             services.cores,
         )
-        self._validator = Validator(
-            trainer, self.labels, services.readings, view, self.versions, declared, clock
-        )
+        self._validator = Validator(trainer, self.labels, services.readings, view, self.versions, declared)
         self._services = services
         self._all_blocks = self.config.encode_all_blocks()
         declared.on_key_answer = self._record_key_answer

@@ -6,7 +6,6 @@ gets no jobs here, and tries the model again later.
 
 import asyncio
 import math
-import random
 import statistics
 from contextlib import suppress
 from dataclasses import replace
@@ -20,7 +19,6 @@ from joulefed.gateway.connection_faults import ConnectionFault, FaultCause
 from joulefed.gateway.jobs.comparison import Comparer
 from joulefed.gateway.jobs.model_runner import ModelRunner, SharedServices
 from joulefed.gateway.jobs.model_trainers import FAULT_FIXES, ModelFaultError, open_trainer
-from joulefed.gateway.jobs.validation import DELAY_FRACTIONS
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.store.model_catalog import ModelCatalog
@@ -204,7 +202,7 @@ class ModelSet:
             while runner.jobs.success_count == success_count or not rounds.status.phase.has_ended:
                 await rounds.changes.wait_for_change(math.inf)
             success_count = runner.jobs.success_count
-            await self._services.clock.sleep(random.uniform(*DELAY_FRACTIONS) * rounds.get_idle_time())
+            await rounds.wait_for_scoring_time()
             if runner.jobs.job_times_s:
                 runner.declared.set_job_time(statistics.median(runner.jobs.job_times_s))
                 rounds.core.job_times_s[runner.config.model_id] = runner.declared.job_cpu_s

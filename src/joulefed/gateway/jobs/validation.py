@@ -7,7 +7,6 @@ farm that adds noise to its batches adds some to each loss and each of the train
 
 import math
 import os
-import random
 import zlib
 from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass
@@ -16,7 +15,6 @@ import numpy as np
 import structlog
 
 from joulefed.client.versions import CachedModel
-from joulefed.clock import Clock
 from joulefed.gateway.backhaul.declared_model import DeclaredModel
 from joulefed.gateway.backhaul.round_tracker import ModelView
 from joulefed.gateway.jobs.held_out_predictions import HeldOutPredictor
@@ -34,8 +32,6 @@ from joulefed.protocol.training import MAX_VALIDATION_LOSS, Validation, VersionL
 
 MIN_LABEL_COUNT = 4  # The loss on fewer would say much about the readings of one day.
 SUM_NOISE_STD = 1.0  # About the loss of one label, or the range of a metric.
-# Of the time from a version to the next round: after the fleet's fetches, and before the leader's decision.
-DELAY_FRACTIONS = (0.05, 0.3)
 
 logger = structlog.get_logger()
 
@@ -65,7 +61,6 @@ class Validator:
     view: ModelView
     versions: KeptVersions
     declared: DeclaredModel
-    clock: Clock
 
     def __post_init__(self) -> None:
         self.rounds = self.view.rounds
@@ -84,7 +79,7 @@ class Validator:
         while True:
             await self.rounds.changes.wait_until(is_due)
             if self.labels.farm is farm:
-                await self.clock.sleep(random.uniform(*DELAY_FRACTIONS) * self.rounds.get_idle_time())
+                await self.rounds.wait_for_scoring_time()
             if self.labels.is_key_pending:
                 continue
             farm = self.labels.farm
