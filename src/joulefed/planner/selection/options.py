@@ -6,7 +6,7 @@ scale. Among jobs that end the round equally soon, those with the lowest prices 
 
 import copy
 import functools
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -42,10 +42,13 @@ class Options:
         ledger, table, sensors = state.ledger, state.ledger.gateways, balances.sensors
         costs = compute_costs(ledger, balances, state.is_live)
         remaining_s = max(state.limit_at_s - max(now_s, state.opened_at_s), 0.0)
-        due_bits = ledger.get_model_bits().take(costs.gateways) & state.due_bits
-        due_bits &= ~ledger.reports.excluded_model_bits.take(sensors)[:, None]
-        due_bits *= balances.has_labels[:, None]
-        self._model_bits = due_bits & state.served_bits  # By slot.
+        # By slot. Without added models, one column of booleans stands for the bit of model 0.
+        due_bits: NDArray[Any] = balances.has_labels.view(np.int8)[:, None]
+        self._model_bits = due_bits
+        if state.spec.models:
+            due_bits = due_bits * (ledger.get_model_bits().take(costs.gateways) & state.due_bits)
+            due_bits &= ~ledger.reports.excluded_model_bits.take(sensors)[:, None]
+            self._model_bits = due_bits & state.served_bits
         spendable_j = (balances.budget_j - state.reserve_j)[:, None]
         self.sensors, self.budget_j, self.is_last_resort = sensors, balances.budget_j, balances.is_last_resort
         self.farms, self.gateways, self.offload_j = (
