@@ -103,6 +103,23 @@ def test_no_farm_exceeds_its_share_of_any_model_unless_the_others_are_too_small(
             assert np.bincount(result.jobs["gateway"][result.jobs["model"] == model_id]).max() <= limit
 
 
+def test_higher_priority_wins_a_trial_farm_that_cannot_supply_two_candidates():
+    models = add_models(*(f"quorum = 35, farm_fraction = 0.45, priority = {value}" for value in (-2, -1)))
+    world = build_world("fleet.farm_sizes = [100, 100, 100, 100]\nround.quorum = 40", models)
+    assert world.model_bits.tolist() == [7, 1, 1, 1]
+    simulation = Simulation(world)
+    outcomes = [simulation.run_round().model_outcomes for _ in range(4)]
+    assert outcomes[1:] == [{0: True, 1: False, 2: True}] * 3
+
+
+def test_round_waits_for_the_sensors_that_return_after_an_outage_and_an_empty_partition_plans():
+    events = "event = [{kind = 'gateway_outage', start_round = 2, offset_s = 10, duration_s = 200}]"
+    fleet = "seed = 23\nfleet.farm_sizes = [30]\nround.quorum = 1"
+    world = build_world(fleet, events, add_models(*["quorum = 1"] * 3))
+    assert count_versions(run_rounds(world, None, 3)[0]) == [3] * 4
+    assert count_versions(run_rounds(world, None, 2, PartitionedPlanner(2))[0]) == [2] * 4
+
+
 def test_model_trains_only_once_in_its_period():
     world = build_world(FLEET, add_models("quorum = 20, training_period_s = 2700"))
     measures, _ = run_rounds(world, None, 6)

@@ -7,6 +7,7 @@ does not wait for it. The owners and the leader decide this alike, from the part
 
 import math
 from collections.abc import Sequence
+from itertools import zip_longest
 
 from joulefed.planner.types import ModelForecast, ModelQuota, PartitionForecast
 
@@ -42,6 +43,7 @@ def sum_forecasts(parts: Sequence[ModelForecast]) -> ModelForecast:
         joint_count=sum(part.joint_count for part in parts),
         joint_offload_count=sum(part.joint_offload_count for part in parts),
         capped_count=sum(part.capped_count for part in parts),
+        pair_counts=tuple(map(sum, zip_longest(*(part.pair_counts for part in parts), fillvalue=math.inf))),
         success_rate=weighted_rate / sum(weights),
     )
 
@@ -66,41 +68,44 @@ def find_failing_models(totals: Sequence[ModelForecast]) -> list[bool]:
 
 def find_pursued_models(models: Sequence[ModelQuota], totals: Sequence[ModelForecast]) -> list[bool]:
     """`models` and their `totals` are in the order of `order_models`."""
-    is_pursued = []
-    claims: list[tuple[ModelQuota, float, float]] = []  # Each with its missing updates, and their margin.
-    claimed_loss = 0.0
-    for model, total, is_failing in zip(models, totals, find_failing_models(totals), strict=True):
-        missing_count = model.quorum - total.expected_count
-        job_count = total.possible_count
-        rate = max(total.success_rate, 1e-9)
-        # A model must not take the margin of one with a higher priority.
-        earlier = [
-            (other, count + margin * (other.priority > model.priority)) for other, count, margin in claims
-        ]
-        claimed_count = sum(count for _, count in earlier)
-        offload_count = sum(count for other, count in earlier if not other.is_local)
-        pending_loss = max(total.accepted_count + total.pending_count - total.expected_count, 0.0)
-        supplies = [(job_count, 0.0), (total.joint_count, claimed_count)]
+    is_failing = find_failing_models(totals)
+    is_pursued: list[bool] = []
+    for position, (model, total) in enumerate(zip(models, totals, strict=True)):
+        earlier = [other for other in range(position) if is_pursued[other]]
+        # The possible jobs of a set of models must supply this model and the pursued ones in that set.
+        sets = [(total.possible_count, []), (total.joint_count, earlier)]
+        sets += [(count, [other]) for other, count in enumerate(total.pair_counts) if other in earlier]
         if not model.is_local:
-            supplies.append((total.joint_offload_count, offload_count))
-        is_reachable = not is_failing and all(
-            _can_supply(count, rate, pending_loss + claimed_loss * (claimed > 0), missing_count + claimed)
-            for count, claimed in supplies
+            sets.append(
+                (total.joint_offload_count, [other for other in earlier if not models[other].is_local])
+            )
+        is_reachable = not is_failing[position] and all(
+            _can_supply(job_count, [(models[index], totals[index]) for index in (position, *others)])
+            for job_count, others in sets
         )
         is_pursued.append(is_reachable or total.accepted_count + total.pending_count >= model.quorum)
-        if is_pursued[-1] and missing_count > 0:
-            margin = MARGIN_SIGMA_COUNT * math.sqrt(missing_count * (1 - rate) + pending_loss)
-            claims.append((model, missing_count, margin + PREDICTION_ERROR * missing_count))
-            claimed_loss += pending_loss
     return is_pursued
 
 
-def _can_supply(job_count: float, success_rate: float, pending_loss: float, update_count: float) -> bool:
-    """Return whether `update_count` is within one standard deviation of what `job_count` jobs yield."""
+def _can_supply(job_count: float, models: Sequence[tuple[ModelQuota, ModelForecast]]) -> bool:
+    """Return whether what `models` lack is within one standard deviation of the yield of `job_count` jobs.
+
+    The first of `models` must not take the margin of one with a higher priority.
+    """
     if job_count == math.inf:
         return True
-    lost_count = pending_loss + (1 - success_rate) * job_count
-    return success_rate * job_count + min(math.sqrt(lost_count), lost_count) >= update_count - 1e-6
+    first, rate = models[0][0], models[0][1].success_rate
+    lost_count = (1 - rate) * job_count
+    needed_count = 0.0
+    for model, total in models:
+        if (missing_count := model.quorum - total.expected_count) > 0:
+            pending_loss = max(total.accepted_count + total.pending_count - total.expected_count, 0.0)
+            lost_count += pending_loss
+            needed_count += missing_count
+            if model.priority > first.priority:
+                deviation = math.sqrt(missing_count * (1 - total.success_rate) + pending_loss)
+                needed_count += MARGIN_SIGMA_COUNT * deviation + PREDICTION_ERROR * missing_count
+    return rate * job_count + min(math.sqrt(lost_count), lost_count) >= needed_count - 1e-6
 
 
 def is_round_complete(

@@ -199,6 +199,7 @@ class ModelForecast(msgspec.Struct, frozen=True, array_like=True):
     success_rate: float = 0.9
     farm_count: int = 0  # Those that can train it.
     capped_count: float = math.inf  # The part of `possible_count` within the farms' limit.
+    pair_counts: tuple[float, ...] = ()  # Further jobs of this model together with each one before it.
 
 
 class PartitionForecast(msgspec.Struct, frozen=True, array_like=True):

@@ -44,6 +44,9 @@ def test_farm_sizes_replace_the_counts_and_set_the_default_quorum(tmp_path):
     ("text", "key"),
     [
         ("sensor.harvest = 1", "harvest"),
+        ("added_model = [{name = 'default', quorum = 1}]", "another model"),
+        ("added_model = [{name = 'frost', quorum = 40001}]", "'frost': quorum"),
+        ("added_model = [{name = 'frost', quorum = 1, min_quorum = 2}]", "min_quorum"),
         ("sensor.harvest_j = [4, 1]", "harvest_j"),
         ("sensor.harvest_j = [1, 2, 3]", "sensor.harvest_j"),
         ("sensor.train_j = nan", "sensor.train_j"),

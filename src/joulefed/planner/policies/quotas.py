@@ -23,6 +23,7 @@ from joulefed.planner.arrays import find_row_minimums, hash_to_unit_interval
 from joulefed.planner.estimates.history import DEFAULT_SUCCESS_RATE
 from joulefed.planner.estimates.round_state import FORECAST_FRACTION, MIN_INTERVAL_S, RoundState
 from joulefed.planner.ledger.tables import JobPhase
+from joulefed.planner.policies.parameters import OVER_SELECTION
 from joulefed.planner.policies.priorities import prefer_least_wear, prioritize_sensors
 from joulefed.planner.selection.admission import Admission
 from joulefed.planner.selection.forecast import Forecast
@@ -34,7 +35,6 @@ from joulefed.protocol.sensor_timing import DURATION_MARGIN, IDLE_PRIORITY_SCALE
 
 OFFLOAD_WAIT_FRACTION = 0.7  # Of the time until the sensor's turn, which losses bring forward.
 LOCAL_WAIT_FRACTION = 0.4  # Of the job's duration plus its lateness.
-OVER_SELECTION = 1.3
 MIN_POLL_INTERVAL_S, POLL_SPREAD_S = 2.0, 1.0
 POLL_BACKOFF_FRACTION = 0.2  # Of the elapsed time, while the end of the window is unknown.
 
@@ -174,7 +174,8 @@ def fill_window_quota(
         if total_count + spare_count < quorum and len(peers) == len(snapshot.peers) and not job_count:
             reason = DecisionReason.QUORUM_UNREACHABLE
         else:
-            quota = math.ceil(OVER_SELECTION * quorum * own_count / max(total_count, 1) - 1e-9) - job_count
+            total_quota = snapshot.demand.window_quota if snapshot.demand else OVER_SELECTION * quorum
+            quota = math.ceil(total_quota * own_count / max(total_count, 1) - 1e-9) - job_count
             if quota > 0:
                 quota -= _fill_from_waiting_sensors(snapshot, admission, quota)
             if state.policy.has_floor:

@@ -282,7 +282,7 @@ class Allocation:
             farms * (MAX_MODEL_COUNT + 1) + indexes + 1,
             yields + 1e-6,
             len(farm_counts) * (MAX_MODEL_COUNT + 1),
-        ).reshape(len(farm_counts), -1)[:, 1:]
+        ).reshape(-1, MAX_MODEL_COUNT + 1)[:, 1:]
         has_votes = votes.any(axis=1)
         state.farms.model[has_votes] = np.where(is_split, SPLIT, votes.argmax(axis=1))[has_votes]
         return indexes

@@ -18,6 +18,7 @@ from joulefed.planner.cohorts import find_scarce_models
 from joulefed.planner.estimates.history import DEFAULT_SUCCESS_RATE, update_rate
 from joulefed.planner.estimates.progress import Progress
 from joulefed.planner.estimates.round_state import NO_MODEL, SURPLUS, RoundState
+from joulefed.planner.policies.parameters import OVER_SELECTION
 from joulefed.planner.selection.candidates import Candidates
 from joulefed.planner.selection.farm_limits import FarmLimits
 from joulefed.planner.selection.options import Options
@@ -73,6 +74,8 @@ class Demand:
         self.served_bits = sum(model.bit for model in self._list_served())
 
         self.pursued_quorum = int(quorums @ is_pursued)
+        self._window_spare_counts = (np.ceil(OVER_SELECTION * quorums) - quorums) * is_pursued
+        self.window_quota = self.pursued_quorum + float(self._window_spare_counts.sum())
         expected_counts = self._get_totals("expected_count")
         lossless_counts = self._get_totals("accepted_count") + self._get_totals("pending_count")
         self.variances = (lossless_counts - expected_counts).clip(0)
@@ -183,6 +186,8 @@ class Demand:
     def label_jobs(self, jobs: Records) -> Records:
         """As `label_offers`. No model gets a spare job while another that could use it lacks one."""
         limits = [self.shares * self._jobless_counts, self.quotas / DEFAULT_SUCCESS_RATE]
+        if not self._state.policy.has_forecast:
+            limits += [limits[0] + part * self.shares * self._window_spare_counts for part in (0.5, 1.0)]
         return self._label_rows(jobs, [*limits, np.full(len(self.models), np.inf)], self._added_counts)
 
     def _label_rows(self, jobs: Records, stages: list[Floats], counts: Floats) -> Records:
@@ -254,8 +259,9 @@ def _forecast_models(
 ) -> list[ModelForecast]:
     is_pending = progress.is_running & ~progress.is_due
     is_live = progress.is_live.take(progress.gateways)
-    if state.get_elapsed_time(now_s) < state.floor_start_s:  # A gateway that is down may return.
-        is_pending |= progress.is_running & ~is_live
+    if state.get_elapsed_time(now_s) < state.floor_start_s:
+        # A gateway reports a lost offload, so an overdue one may be delayed. One that is down may return.
+        is_pending |= progress.is_running & ~(is_live & progress.is_local)
     is_heard = state.ledger.gateways.contact_at_s[progress.gateways] >= progress.due_at_s
     is_trial = progress.is_due & (is_heard | ~progress.is_running)
     forecasts = []
@@ -276,6 +282,7 @@ def _forecast_models(
             joint_offload_count=supply.count_jobs(joint_bits & ~state.local_bits),
             farm_count=farm_limits.farm_counts.item(position),
             capped_count=farm_limits.count_capped_jobs(position, supply),
+            pair_counts=tuple(supply.count_jobs(model.bit | other.bit) for other in state.models[:position]),
             success_rate=0.0 if _is_backed_off(state, model.model_id) else success_rate,
         )
         forecasts.append(forecast)

@@ -37,7 +37,9 @@ class FarmLimits:
             total_counts += [model.farm_count for model in peer.models] if is_current else peer.farm_count
         quorums = [model.quorum for model in state.models]
         self._limits = np.array(list(map(compute_farm_limit, quorums, total_counts.tolist())), np.float64)
-        self.may_bind = bool(self._limits.min() < state.max_farm_size)
+        max_offload_count = min(np.bincount(table.farm + 1, table.capacity).max(), state.max_farm_size)
+        max_counts = np.where(self._bits == state.local_bits, state.max_farm_size, max_offload_count)
+        self.may_bind = bool((self._limits < max_counts).any())
         self._job_counts = self._count_by_farm(table.farm[progress.gateways], 1 << progress.models)
         self._capped_farm_counts = np.ones(len(quorums))
         self._rooms = np.full(self._is_able.shape, np.inf)

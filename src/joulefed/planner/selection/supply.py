@@ -27,6 +27,8 @@ class Supply:
         is_doubtful = options.is_last_resort.copy()
         if state.get_elapsed_time(now_s) < state.floor_start_s:  # A gateway that is down may return.
             is_doubtful |= ~progress.is_live.take(options.local_gateways)
+        # After its gateway's outage, a sensor retries with backoff, at a time that nothing predicts.
+        is_doubtful |= state.contacts.table.retry_end_at_s[options.local_gateways] > -np.inf
         weights[: candidates.arrived_count][is_doubtful[: candidates.arrived_count]] = 1.0
         if not arrivals.has_window_ended(heard_s):
             missing = slice(candidates.arrived_count, candidates.known_count)
@@ -46,6 +48,8 @@ class Supply:
         slot_counts = np.minimum(state.slot_counts, core_counts.clip(0))
         self._slot_counts = np.bincount(table.farm + 1, slot_counts, len(job_counts) + 1)[1:]
         self._local_bits = state.local_bits
+        self._patterns = np.flatnonzero(np.bincount(self._offload_bits))
+        self._counts: dict[tuple[bytes, bool], Floats] = {}  # Most sets of models have the same sensors.
         # The models for which sensors that nobody knows yet may check in.
         self._unbounded_bits = 0
         is_incomplete = (
@@ -65,6 +69,12 @@ class Supply:
         """Return the same by farm, or None while it is unknown."""
         if model_bits & self._unbounded_bits:
             return None
+        key = (self._patterns & model_bits != 0).tobytes(), bool(model_bits & self._local_bits)
+        if key not in self._counts:
+            self._counts[key] = self._count_eligible_jobs(model_bits)
+        return self._counts[key]
+
+    def _count_eligible_jobs(self, model_bits: int) -> Floats:
         can_train = self._can_train & bool(model_bits & self._local_bits)
         is_eligible = can_train | (self._offload_bits & model_bits != 0)
         counts = np.bincount(self._farms, self._weights * is_eligible, len(self._slot_counts))
