@@ -11,11 +11,11 @@ GATEWAY_COUNT = 4
 
 
 def create_contacts():
-    """Every gateway took offers in the last round. This one opened at time 0."""
+    """Only the last gateway has taken offers before, as in an earlier cohort. The round opened at time 0."""
     planner = create_planner(40, GATEWAY_COUNT)
     open_round(planner, 10, "incremental")
     state = planner.selector.follow_ledger(0.0)
-    state.history.gateways.took_offers[:] = True
+    state.history.gateways.took_offers[-1] = True
     return state
 
 

@@ -81,7 +81,8 @@ class Contacts:
         table.has_stale_report[senders] = False
         past.took_offers[senders] = gateways.takes_offers[senders]
         # Every gateway that takes offers answers the announcement, at about the time that the first one does.
-        is_awaited = past.took_offers & ~gateways.takes_offers & (gateways.contact_at_s >= past.failed_at_s)
+        is_awaited = (past.took_offers | table.has_stale_report) & ~gateways.takes_offers
+        is_awaited &= gateways.contact_at_s >= past.failed_at_s
         # While gateways are still reconnecting, the others are not overdue.
         is_awaited &= ((table.report_by_s == np.inf) | (len(stale) > 0)) & table.is_active
         table.report_at_s[is_awaited] = table.report_by_s[is_awaited] = now_s
@@ -97,7 +98,8 @@ class Contacts:
         table = self.table
         self._has_reports = True
         if now_s > self._opened_at_s and not np.isfinite(np.delete(table.reported_at_s, senders)).any():
-            table.has_stale_report[:] = self._history.gateways.took_offers & table.is_active
+            # A cohort's gateways may have been on standby in every earlier round.
+            table.has_stale_report[:] = self._history.gateways.took_offers.any() & table.is_active
         if table.has_stale_report.any():
             self.restart_end_at_s = now_s + self._recovery_s
 

@@ -108,6 +108,7 @@ class Snapshot(Tally):
             state.arrivals.has_window_ended(state.get_heard_time(now_s)),
             (state.arrivals.arrived_count.bit_length() + 2) // 3,
             self.has_unknown_peers(now_s),
+            state.contacts.restart_end_at_s,
             [peer.round_id == state.spec.round_id and 1 + bool(peer.supply_curve) for peer in self.peers],
             state.ledger.farms.gateways.shape,
             np.concatenate((table.capacity, table.core_count, table.job_cpu_s, table.is_disabled)).tobytes(),
