@@ -50,6 +50,7 @@ It has no stop tokens, so that holds after a clean stop too. If a whole group lo
 
 **A restore while it runs.** A voter's workers stop with its etcd member. These would keep running, and ask the new etcd cluster for the keys after their last revision. It has none, so they would
 serve the old version for ever. Their stores therefore stay with the etcd cluster id of their first confirmed response. The supervisor finds the new cluster, sets aside the old blobs, and starts them again.
+Until then the old workers refuse the new ones, and the reverse, by that id in a header. Otherwise a commit could count a copy that is about to be set aside.
 
 ### Routing
 
@@ -84,6 +85,9 @@ The source deletes, which no change of members did. That makes two races, and on
 
 - A slow machine learns only now that the partition left it, while a later move is bringing it back. It would delete copies that were just counted. But it reports a generation only after the deletions of all earlier ones.
 - A target machine has lost its disk, and is catching up from the source when the source deletes. It would take the empty listings for complete ones. But it has raised the epoch, so the step fails.
+
+The source must be read in full, too. **The copy asks every replica of the source, and the last step compares the source's epoch.** If that has changed since the copy began, a new generation repeats it.
+The exception is a replica that the operator replaces. While it is silent it counts as its group's damaged disk, so a corrupt file on a second one can lose a blob.
 
 ### A group without its majority
 
@@ -126,9 +130,20 @@ All rest on one invariant: **every committed, unexpired blob is on a majority of
 `tests/supervisor/group_model.py` runs the product's lists, fences and steps through additions, drains, replacements, dropped queues, restarts, and disks from earlier moments. It treats the metadata as linearizable,
 which the models of the voters show. A commit, a catch-up, a deletion and a step each take several turns, and every process acts on an outdated list. It checks the invariant above, and that every move ends.
 
-Eight planted bugs lose a blob in it: a start that raises no group epoch; a commit that compares only the voters' epoch, omits `members`, omits the target's epoch, or stores only on the source;
-and a step that omits the target's epoch, waits only for a majority, or accepts outdated reports. The first version found two of them. Its commits wrote all copies at one instant, so a catch-up always saw one.
-Uniform delays then found six. The last two need one slow activity among fast ones, which the schedules now have as profiles.
+Ten planted bugs lose a blob in it: a start that raises no group epoch; a commit that compares only the voters' epoch, omits `members`, omits the target's epoch, or stores only on the source; a copy that omits a silent source;
+and a step that omits the target's epoch, ignores a restart of the source, waits only for a majority, or accepts outdated reports. The first version found two of them. Its commits wrote all copies at one instant, so a catch-up always saw one.
+Uniform delays then found six. The others need one slow activity among fast ones, which the schedules now have as profiles.
+
+## What a second reader found
+
+The argument and the model passed, and a reader who had written neither then lost acknowledged data in three ways, with real stores or processes. Each has its rule above, and a test.
+
+| counterexample | why the argument missed it |
+| --- | --- |
+| A move ended while one source was stopped and another's file was corrupt. The first then deleted the last copy. | The copy used the catch-up's rule, which trusts a replica that has caught up. That was enough while nothing deleted. |
+| A source lost its disk between the listing and the throttled copy. | The model listed and copied at one instant. |
+| After a restore, old workers stored new blobs, which their supervisors then set aside. | It considered what such a worker serves, not what it accepts. |
+| A split during a replacement left the new partitions on the replaced machine. No data was lost. | A split now waits for the moves. |
 
 ## etcd
 

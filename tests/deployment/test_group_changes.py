@@ -52,6 +52,8 @@ async def test_a_cluster_of_three_gains_a_group_replaces_a_lost_replica_and_drai
         )
         with pytest.raises(InputError, match="still moving"):
             await machines.run_command("group", "add", *(f"127.0.0.1:{port}" for port in (100, 200, 300)))
+        with pytest.raises(InputError, match="until that move has ended"):
+            await operator.grow_partitions(4)
         await publish_round(operator, gateway)  # The move waits for the new replicas, and rounds do not.
         for name in added["replicas"]:
             machines.start_replica(name)

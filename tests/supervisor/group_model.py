@@ -39,6 +39,8 @@ class Machine:
     complete_partitions: set[int] = field(default_factory=set)  # Their workers have caught up.
     copied_generation: int = -1
     is_damaged: bool = False
+    corrupt_blobs: set[Blob] = field(default_factory=set)
+    silent_turn_count: int = 0
 
 
 class Profile(NamedTuple):
@@ -54,6 +56,10 @@ class Profile(NamedTuple):
     failure_probability: float = 0.0  # In each turn, of a stop and of a damaged disk.
     write_damage_probability: float = 0.0  # Of a disk right after a write.
     report_damage_probability: float = 0.0  # Of a target's disk right after its report.
+    silence_duration: int = 0  # Of a source, from the step that starts the copy.
+    copy_delay: int = 0  # Between a listing of the rounds and the reads.
+    copy_damage_probability: float = 0.0  # Of a source's disk right after that listing.
+    corruption_probability: float = 0.0  # Of a running source's files, at the step that starts the copy.
 
 
 # Each race needs one slow activity among fast ones, which uniform delays almost never give.
@@ -63,6 +69,15 @@ PROFILES = [
     Profile(write_delay=40),
     Profile(swap_delay=6, listing_delay=16, timeout_probability=0.15, report_damage_probability=0.5),
     Profile(deletion_delay=40, watch_delay=20),
+    Profile(
+        write_delay=30,
+        listing_delay=0,
+        watch_delay=0,
+        silence_duration=8,
+        copy_delay=4,
+        copy_damage_probability=0.3,
+    ),
+    Profile(silence_duration=12, corruption_probability=0.5),
 ]
 
 
@@ -84,6 +99,7 @@ class GroupModel:
         self.activities: list[Activity] = [*(self._commit_blobs() for _ in range(6)), self._take_steps()]
         self.profile = PROFILES[seed % len(PROFILES)]
         self._triggered_names: list[str] = []
+        self._listed_revisions: Counter[str] = Counter()  # When the newest list was stored.
 
     @property
     def membership(self) -> Membership:
@@ -114,6 +130,11 @@ class GroupModel:
         """Advance every activity once, in a random order. Return the members."""
         machines = [self.machines[member.name] for member in self.membership.all_members]
         for machine in machines:
+            machine.silent_turn_count -= machine.silent_turn_count > 0
+            if machine.corrupt_blobs and max(number for _, number in machine.corrupt_blobs) < min(
+                number for _, number in self.committed
+            ):
+                machine.corrupt_blobs.clear()
             machine.process = machine.process or self._run_workers(machine)
         activities = [*self.activities, *(machine.process for machine in machines)]
         self.random.shuffle(activities)
@@ -129,12 +150,16 @@ class GroupModel:
         self.old_disks.setdefault(machine.name, set(machine.blobs))
 
     def damage_disk(self, machine: Machine) -> None:
-        damaged_names = {machine.name, *(item.name for item in self.machines.values() if item.is_damaged)}
-        lists = [self.membership.owner_names, *(group.replica_names for group in self.membership.groups)]
-        if all(2 * len(damaged_names.intersection(names)) < len(names) for names in lists):
+        if self._may_damage(machine):
             machine.blobs = self.old_disks.pop(machine.name, set())
             machine.is_damaged = True
             self.stop(machine)
+
+    def corrupt_files(self, machine: Machine) -> None:
+        """The machine does not notice, and is damaged until those blobs have expired."""
+        if self._may_damage(machine):
+            machine.corrupt_blobs |= machine.blobs
+            machine.blobs = set()
 
     def change_groups(self, machine: Machine) -> None:
         """Act as the operator, who also interrupts the moves of an earlier command."""
@@ -146,7 +171,8 @@ class GroupModel:
         commands = {"drain": lambda: moves.drain_group(membership, group_name, loads)}
         if len(membership.all_members) < MAX_MACHINE_COUNT:
             commands["add"] = lambda: moves.add_group(membership, addresses, loads)
-            commands["replace"] = lambda: moves.replace_replica(membership, machine.name, addresses[0])
+            if not any(item.corrupt_blobs for item in self.machines.values()):
+                commands["replace"] = lambda: moves.replace_replica(membership, machine.name, addresses[0])
         kind = self.random.choice(list(commands))
         with suppress(InputError):
             following = commands[kind]()
@@ -160,12 +186,21 @@ class GroupModel:
         lists = [membership.select_partition(index).storage_lists[0] for index in range(PARTITION_COUNT)]
         for blob in self.committed:
             machines = map(self.machines.get, lists[blob[0]])
-            holders = [item.name for item in machines if item.is_damaged or blob in item.blobs]
+            holders = [
+                item.name
+                for item in machines
+                if item.is_damaged or blob in item.blobs or blob in item.corrupt_blobs
+            ]
             if not is_majority(holders, lists[blob[0]]):
                 raise LostWriteError(f"{blob} is only on {holders} in {membership}")
 
     def list_step_keys(self, membership: Membership) -> list[str]:
-        return [metadata.MEMBERS_KEY, *metadata.list_target_epoch_keys(membership)]
+        epoch_keys = metadata.list_target_epoch_keys(membership) + metadata.list_source_epoch_keys(membership)
+        return [metadata.MEMBERS_KEY, *epoch_keys]
+
+    def has_source_restarted(self) -> bool:
+        keys = metadata.list_source_epoch_keys(self.membership)
+        return any(self.revisions[key] > self._listed_revisions[key] for key in keys)
 
     def raise_epochs(self, machine: Machine) -> Activity:
         """The list for the catch-up is read after the epochs have changed."""
@@ -174,6 +209,19 @@ class GroupModel:
         yield
         self.revisions.update([*keys, *[metadata.EPOCH_KEY] * is_voter])
         machine.membership = self.membership
+
+    def _may_damage(self, machine: Machine) -> bool:
+        damaged_names = {
+            machine.name,
+            *(item.name for item in self.machines.values() if item.is_damaged or item.corrupt_blobs),
+        }
+        lists = [self.membership.owner_names, *(group.replica_names for group in self.membership.groups)]
+        return all(2 * len(damaged_names.intersection(names)) < len(names) for names in lists)
+
+    def _choose_step(self, machines, has_round_ended: bool) -> Membership | None:
+        return moves.choose_next_step(
+            self.membership, _get_reports(machines), has_round_ended, self.has_source_restarted()
+        )
 
     def _trigger_damage(self, name: str, probability: float) -> None:
         if self.random.random() < probability:
@@ -188,6 +236,7 @@ class GroupModel:
             self.machines[name]
             for name in sorted(names)
             if self.random.random() >= self.profile.timeout_probability
+            and not self.machines[name].silent_turn_count
         ]
 
     def _select_revisions(self, keys) -> dict[str, int]:
@@ -196,8 +245,17 @@ class GroupModel:
     def _swap_list(self, membership: Membership) -> None:
         self.lists.append(membership)
         self.revisions.update([metadata.MEMBERS_KEY, metadata.EPOCH_KEY])
+        self._listed_revisions = self.revisions.copy()
         for member in membership.all_members:
             self.machines.setdefault(member.name, Machine(member.name, membership))
+        for move in membership.moves[:1]:
+            if move.is_copying and self.profile.silence_duration:
+                names = membership.select_partition(move.partitions[0]).owner_names
+                silent = self.machines[move.replaced_name or self.random.choice(names)]
+                silent.silent_turn_count = self.random.randint(0, self.profile.silence_duration)
+                # A replaced replica that is silent counts as damaged, so it leaves no room for corruption.
+                if not move.replaced_name and self.random.random() < self.profile.corruption_probability:
+                    self.corrupt_files(self.machines[self.random.choice(names)])
         self.check_blobs()
 
     def _commit_blobs(self) -> Activity:
@@ -222,9 +280,7 @@ class GroupModel:
                 self.step_counts["commit"] += 1
                 self.check_blobs()
                 if self.membership.moves:  # The next step may follow at once.
-                    self.check_blobs(
-                        moves.choose_next_step(self.membership, _get_reports(self.machines.values()), True)
-                    )
+                    self.check_blobs(self._choose_step(self.machines.values(), True))
 
     def _take_steps(self) -> Activity:
         while True:
@@ -233,7 +289,7 @@ class GroupModel:
             expected = self._select_revisions(self.list_step_keys(membership))
             machines = self._select_reachable(member.name for member in membership.all_members)
             has_round_ended = self.random.random() < self.profile.round_end_probability
-            following = moves.choose_next_step(membership, _get_reports(machines), has_round_ended)
+            following = self._choose_step(machines, has_round_ended)
             if following is not None:
                 for move in membership.moves[:1]:
                     address = self.random.choice(membership.list_target_replicas(move))
@@ -259,7 +315,7 @@ class GroupModel:
                 if partition not in partitions:
                     yield from self._delete_partition(machine, partition)
                 elif old_list != new_list and machine.name in new_list:
-                    yield from self._copy_blobs(machine, partition)
+                    yield from self._copy_blobs(machine, partition, is_for_move=True)
             machine.copied_generation = membership.generation
             self.check_blobs()
             while self.membership is membership:
@@ -268,7 +324,7 @@ class GroupModel:
             first_generation = max(machine.membership.generation, membership.generation + 1)
             machine.membership = self.random.choice(self.lists[first_generation:])
 
-    def _copy_blobs(self, machine: Machine, partition: int) -> Activity:
+    def _copy_blobs(self, machine: Machine, partition: int, is_for_move: bool = False) -> Activity:
         """Follow `Repairer`: wait until the listings show every blob, and copy those that need this disk."""
         while True:
             replicas = machine.membership.select_partition(partition)
@@ -277,12 +333,15 @@ class GroupModel:
             peers = self._select_reachable(frozenset.union(*replicas.storage_lists) - {machine.name})
             sources = [machine, *peers]
             complete_names = {item.name for item in sources if partition in item.complete_partitions}
-            if old_list <= {item.name for item in sources} or not is_majority(
-                old_list - complete_names, old_list
-            ):
+            silent_names = old_list - {item.name for item in sources}
+            is_awaited = is_for_move and silent_names & machine.membership.list_awaited_sources(partition)
+            if not silent_names or not (is_awaited or is_majority(old_list - complete_names, old_list)):
                 break
             yield
             machine.membership = self.membership
+        if is_for_move and self.profile.copy_delay:
+            self._trigger_damage(self.random.choice(sorted(old_list)), self.profile.copy_damage_probability)
+            yield from itertools.repeat(None, self.profile.copy_delay)
         for blob in {item for peer in peers for item in peer.blobs if item[0] == partition} - machine.blobs:
             holders = [peer.name for peer in peers if blob in peer.blobs]
             if not replicas.has_storage_majority(holders):

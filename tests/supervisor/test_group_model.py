@@ -1,5 +1,6 @@
 """The rules of groups and moves, under restarts, damaged disks and outdated lists."""
 
+import itertools
 from collections import Counter
 
 import pytest
@@ -7,7 +8,7 @@ import pytest
 from joulefed.protocol.membership import Membership, is_majority
 from joulefed.storage import metadata
 from joulefed.supervisor.members import moves, steps
-from tests.supervisor.group_model import GroupModel
+from tests.supervisor.group_model import PROFILES, GroupModel
 from tests.supervisor.start_gate.gate_model import LostWriteError
 
 TURN_COUNT = 300
@@ -38,6 +39,10 @@ def omit_the_epoch_of_the_target(membership, partition):
     return [metadata.MEMBERS_KEY, metadata.get_epoch_key(membership.find_group(partition))]
 
 
+def omit_the_target_from_a_step(_, membership):
+    return [metadata.MEMBERS_KEY, *metadata.list_source_epoch_keys(membership)]
+
+
 def wait_for_a_majority(names, reports, generation):
     return is_majority(steps.select_copied(reports, generation), names)
 
@@ -56,15 +61,20 @@ PLANTED_BUGS = {
     "commit_omits_the_member_list": (metadata, "list_epoch_keys", omit_the_member_list),
     "commit_omits_the_epoch_of_the_target": (metadata, "list_epoch_keys", omit_the_epoch_of_the_target),
     "commit_stores_on_the_source_only": (Membership, "has_storage_majority", store_on_the_source_only),
-    "step_omits_the_epoch_of_the_target": (GroupModel, "list_step_keys", lambda *_: [metadata.MEMBERS_KEY]),
+    "step_omits_the_epoch_of_the_target": (GroupModel, "list_step_keys", omit_the_target_from_a_step),
+    "step_ignores_a_restart_of_the_source": (GroupModel, "has_source_restarted", lambda _: False),
+    "copy_omits_a_silent_source": (Membership, "list_awaited_sources", lambda *_: frozenset()),
     "step_waits_for_a_majority": (moves, "_have_all_copied", wait_for_a_majority),
     "step_accepts_outdated_reports": (moves, "_have_all_copied", accept_reports_of_any_generation),
 }
+# Only one profile finds each of these.
+PROFILE_INDICES = {"step_omits_the_epoch_of_the_target": 3, "step_ignores_a_restart_of_the_source": 5}
 
 
 @pytest.mark.parametrize("name", PLANTED_BUGS)
 def test_schedules_find_the_blob_that_a_planted_bug_loses(monkeypatch, name):
     monkeypatch.setattr(*PLANTED_BUGS[name])
+    step = len(PROFILES) if name in PROFILE_INDICES else 1
     with pytest.raises(LostWriteError):
-        for seed in range(300):
+        for seed in itertools.islice(itertools.count(PROFILE_INDICES.get(name, 0), step), 300):
             GroupModel(seed).run_faults(TURN_COUNT)

@@ -38,7 +38,9 @@ from joulefed.runtime.http import create_session
 from joulefed.runtime.limits import raise_open_file_limit
 from joulefed.runtime.logs import configure_logging
 from joulefed.runtime.retries import retry_until_available
+from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.factory import open_metadata_store
+from joulefed.storage.peer_api import CLUSTER_HEADER
 from joulefed.storage.replication import ReplicatedBlobStore
 from joulefed.tls import create_client_context
 
@@ -58,6 +60,8 @@ async def run_workers(
         access, metadata = AccessControl(), open_metadata_store(config)
         members = MemberFollower(config, metadata, access.set_revoked_serials)
         await retry_until_available(members.raise_group_epochs)
+        if isinstance(metadata, EtcdStore):
+            session.headers[CLUSTER_HEADER] = f"{metadata.cluster_id:x}"
         config = replace(config, partition_count=members.get_membership().partition_count)
         blobs = {
             partition: ReplicatedBlobStore(config, partition, session, members.get_membership)

@@ -63,8 +63,9 @@ async def follow_moves(
             break
         line = "removing the replicas that have no partition left"
         for move in membership.moves[:1]:
-            target_names = {address.name for address in membership.list_target_replicas(move)}
-            absent_names = [item.name for item in replicas if item.name in target_names and not item.is_ready]
+            names = {address.name for address in membership.list_target_replicas(move)}
+            names.update(*map(membership.list_awaited_sources, move.partitions))
+            absent_names = [item.name for item in replicas if item.name in names and not item.is_ready]
             line = move.description + (f"; waiting for {', '.join(absent_names)}" if absent_names else "")
         if line != reported_line:
             reported_line = line

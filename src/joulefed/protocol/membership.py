@@ -102,6 +102,7 @@ class Move(msgspec.Struct, frozen=True):
     partitions: tuple[int, ...]
     target: Name | None  # A group, or else the voters.
     is_copying: bool = False
+    replaced_name: Name | None = None  # The only replica of a source that need not answer.
 
     @property
     def description(self) -> str:
@@ -192,6 +193,12 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
     def list_target_replicas(self, move: Move) -> tuple[ReplicaAddress, ...]:
         group = self.get_group(move.target)
         return self.addresses if group is None else group.replicas
+
+    def list_awaited_sources(self, partition: int) -> frozenset[str]:
+        """Return who must answer while `partition` is copied: a silent one may have the only intact copy."""
+        move = self.find_move(partition)
+        names = self.select_partition(partition).storage_lists[0]
+        return frozenset() if move is None else names - {move.replaced_name}
 
     def select_partition(self, partition: int) -> "Membership":
         """Return the list whose members are the replicas of `partition`, and which has no groups."""

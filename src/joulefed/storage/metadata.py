@@ -85,6 +85,12 @@ def list_target_epoch_keys(membership: Membership) -> list[str]:
     return [get_epoch_key(membership.get_group(move.target)) for move in membership.moves[:1]]
 
 
+def list_source_epoch_keys(membership: Membership) -> list[str]:
+    """Return the epochs of the sources of the move that is in progress, if there is one."""
+    partitions = (partition for move in membership.moves[:1] for partition in move.partitions)
+    return sorted({get_epoch_key(membership.find_group(partition)) for partition in partitions})
+
+
 def list_group_epoch_keys(membership: Membership, name: str) -> list[str]:
     """Return the epochs of the groups of the replica `name`."""
     return [get_epoch_key(group) for group in membership.groups if name in group.replica_names]

@@ -24,6 +24,7 @@ from joulefed.storage.refs import FILE_NAME_PATTERN, BlobRef
 BLOBS_PATH = "/v1/peer/blobs"
 ROUNDS_PATH = "/v1/peer/blob-rounds"
 LISTING_PATH = "/v1/peer/blob-listing"
+CLUSTER_HEADER = "Joulefed-Etcd-Cluster"  # The id of the etcd cluster in which the sending worker started.
 MAX_BLOB_BYTES = 2**30
 MAX_ROUNDS_PER_LISTING = 32
 
@@ -80,18 +81,29 @@ class ReadApi:
 
 
 class PeerApi(ReadApi):
-    """A worker's endpoints, which also store the blobs of its partition."""
+    """A worker's endpoints, which also store the blobs of its partition.
 
-    def __init__(self, local: LocalReplica) -> None:
+    A worker without etcd can outlive a restore, and its supervisor then sets all of its blobs aside. So it
+    must neither store nor copy the blobs of a worker with another `cluster_id`.
+    """
+
+    def __init__(self, local: LocalReplica, cluster_id: str | None = None) -> None:
         super().__init__(lambda _: local)
         self._local = local
+        self._cluster_id = cluster_id
 
     def get_routes(self) -> list[web.RouteDef]:
         return [_create_route("PUT", _BLOB_ROUTE, self._write_blob), *super().get_routes()]
 
+    def _select_local(self, request: web.Request) -> LocalReplica:
+        cluster_id = request.headers.get(CLUSTER_HEADER)
+        if self._cluster_id and cluster_id not in (None, self._cluster_id):
+            raise UnavailableError(f"the request has cluster_id={cluster_id}, expected {self._cluster_id}")
+        return super()._select_local(request)
+
     async def _write_blob(self, request: web.Request) -> bytes:
         ref = _parse_ref(request)
-        if ref.partition != self._local.partition:
+        if ref.partition != self._select_local(request).partition:
             raise web.HTTPBadRequest(text=f"partition={ref.partition}, expected {self._local.partition}")
         if request.content_length is None:
             raise web.HTTPLengthRequired

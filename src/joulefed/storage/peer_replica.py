@@ -142,6 +142,9 @@ class PeerSet:
         is_moving = self._get_cluster_membership().find_move(self._partition) is not None
         return is_moving and self._own_name not in self.get_membership().owner_names
 
+    def list_awaited_sources(self) -> frozenset[str]:
+        return self._get_cluster_membership().list_awaited_sources(self._partition)
+
     def has_moved_away(self) -> bool:
         has_groups = bool(self._get_cluster_membership().groups)
         return has_groups and self.get_membership().find_member(self._own_name) is None

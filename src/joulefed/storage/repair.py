@@ -77,7 +77,7 @@ class Repairer:
         self._local.is_complete = True
 
     async def copy_for_new_list(self) -> None:
-        await self._copy_needed_blobs(needs_every_name=True)
+        await self._copy_needed_blobs(True, self._peer_set.list_awaited_sources())
 
     async def run_anti_entropy(self) -> None:
         """Compare the new and the locally modified rounds with each peer, and at times all rounds."""
@@ -130,14 +130,18 @@ class Repairer:
             return []
         return self._peer_set.get_peers()[::-1]  # The likely owner is the busiest.
 
-    async def _copy_needed_blobs(self, needs_every_name: bool) -> None:
+    async def _copy_needed_blobs(self, needs_every_name: bool, awaited_names: Collection[str] = ()) -> None:
         completed_round_ids: set[int] = set()
         await retry_until_available(
-            lambda: self._copy_remaining_rounds(needs_every_name, completed_round_ids)
+            lambda: self._copy_remaining_rounds(needs_every_name, awaited_names, completed_round_ids)
         )
 
-    async def _copy_remaining_rounds(self, needs_every_name: bool, completed_round_ids: set[int]) -> None:
+    async def _copy_remaining_rounds(
+        self, needs_every_name: bool, awaited_names: Collection[str], completed_round_ids: set[int]
+    ) -> None:
         membership, listings = self._peer_set.get_membership(), await self._list_peer_rounds(needs_every_name)
+        if silent_names := set(awaited_names) - {self._local.name, *(peer.name for peer in listings)}:
+            raise UnavailableError(f"the move waits for the blobs of {', '.join(sorted(silent_names))}")
         round_ids = {round_id for listing in listings.values() for round_id in listing.round_ids}
         live_round_ids, peers = sorted(round_ids)[-LIVE_ROUND_COUNT:], list(listings)
         if self._get_peers():  # A pilot has no peer that would skip a directory that it may not read.

@@ -18,7 +18,7 @@ from joulefed.storage.blobs import LocalBlobStore, delete_discarded
 from joulefed.storage.disk_space import DiskSpace
 from joulefed.storage.hedging import Replica, collect_results, read_with_hedging
 from joulefed.storage.local_replica import LocalReplica, compute_digest_async
-from joulefed.storage.peer_api import PeerApi
+from joulefed.storage.peer_api import CLUSTER_HEADER, PeerApi
 from joulefed.storage.peer_replica import MIN_TRANSFER_BYTES_PER_S, PeerReplica, PeerSet
 from joulefed.storage.refs import LOG_KINDS, BlobKind, BlobRef
 from joulefed.storage.repair import Repairer
@@ -31,7 +31,7 @@ RECENT_REF_COUNT = 16  # The retry of a failed commit can write the same blobs a
 
 
 class ReplicatedBlobStore:
-    """The blob store of the worker for `partition`. `session` carries the replica's TLS context."""
+    """The blob store of the worker for `partition`. `session` has its TLS context and `CLUSTER_HEADER`."""
 
     def __init__(
         self,
@@ -50,7 +50,7 @@ class ReplicatedBlobStore:
             partial(PeerSet, config.name, session=session, get_membership=self._get_membership)
         )
         self._peer_set = self._get_peer_set(partition)
-        self._peer_api = PeerApi(self._local)
+        self._peer_api = PeerApi(self._local, session.headers.get(CLUSTER_HEADER))
         self._repairer = Repairer(self._local, self._peer_set)
         self._writes = BackgroundTasks()
         self._hedged_duration_s = 0.0  # Of the last write that asked only a majority at first.

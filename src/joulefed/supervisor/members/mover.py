@@ -6,7 +6,14 @@ import time
 from joulefed.coordinator.log.records import ROUND_KEY, RoundEntry, decode_stored
 from joulefed.coordinator.state.takeover import FETCH_PERIOD_S
 from joulefed.protocol.membership import Membership
-from joulefed.storage.metadata import Snapshot, get_revision, list_target_epoch_keys, swap_membership
+from joulefed.storage.metadata import (
+    MEMBERS_KEY,
+    Snapshot,
+    get_revision,
+    list_source_epoch_keys,
+    list_target_epoch_keys,
+    swap_membership,
+)
 from joulefed.supervisor.members import moves
 from joulefed.supervisor.start_gate.driver import GateDriver
 
@@ -26,13 +33,18 @@ class Mover:
             address for move in membership.moves[:1] for address in membership.list_target_replicas(move)
         ]
         reports = (await driver.poll_peers(targets)).reports
-        following = moves.choose_next_step(membership, reports, may_change_owners=False)
+        source_keys = list_source_epoch_keys(membership)
+        has_restarted = any(
+            get_revision(snapshot, key) > snapshot[MEMBERS_KEY].revision for key in source_keys
+        )
+        following = moves.choose_next_step(membership, reports, False, has_restarted)
         if following is None:
-            following = moves.choose_next_step(membership, reports, may_change_owners=True)
+            following = moves.choose_next_step(membership, reports, True, has_restarted)
             if following is None or not self._may_change_owners(snapshot, membership):
                 return
         expected = {
-            key: get_revision(snapshot, key) for key in (ROUND_KEY, *list_target_epoch_keys(membership))
+            key: get_revision(snapshot, key)
+            for key in (ROUND_KEY, *source_keys, *list_target_epoch_keys(membership))
         }
         if await swap_membership(driver.store, snapshot, following, expected):
             driver.adopt_membership(following)

@@ -10,7 +10,8 @@ moves. Any voter then takes the next step with a swap, so they go on after an in
 
 Each step waits for the reports of *all* replicas of the target, and its swap compares the target's epoch from
 before those reports. So none of them is still deleting the partition after an earlier move, and none is
-catching up from a source that is about to delete it.
+catching up from a source that is about to delete it. The copy asks every replica of the source, except one
+that is being replaced, and is repeated if any of them has restarted meanwhile, perhaps with another disk.
 """
 
 import itertools
@@ -106,12 +107,17 @@ def replace_replica(membership: Membership, name: str, address: ReplicaAddress) 
         raise InputError(f"name={name!r} is not a replica of a group that has partitions")
     replicas = [address if item.name == name else item for item in source.replicas]
     group = _create_group(membership, replicas, new_replicas=[address])
-    move = Move(source.partitions, group.name)
+    move = Move(source.partitions, group.name, replaced_name=name)
     return membership.build_successor(groups=(*membership.groups, group), moves=(move,))
 
 
-def choose_next_step(membership: Membership, reports: Reports, may_change_owners: bool) -> Membership | None:
-    """Return the next generation, if it is due. Its swap must compare the target's epoch."""
+def choose_next_step(
+    membership: Membership, reports: Reports, may_change_owners: bool, has_source_restarted: bool = False
+) -> Membership | None:
+    """Return the next generation, if it is due. Its swap must compare the target's and the sources' epochs.
+
+    `has_source_restarted` tells whether the epoch of a source has changed since `membership` was stored.
+    """
     if not membership.moves:
         return _delete_empty_groups(membership) if may_change_owners else None
     move, *later_moves = membership.moves
@@ -120,7 +126,7 @@ def choose_next_step(membership: Membership, reports: Reports, may_change_owners
         return membership.build_successor(moves=(replace(move, is_copying=False), *later_moves))
     if not _have_all_copied(names, reports, membership.generation):
         return None
-    if not move.is_copying:
+    if not move.is_copying or has_source_restarted:
         return membership.build_successor(moves=(replace(move, is_copying=True), *later_moves))
     if not may_change_owners:
         return None

@@ -141,6 +141,8 @@ class Controls:
                 return build_cluster_status(view, self._tracker.clock.get_time())
             if member := membership.changing_member:
                 raise InputError(f"{member.name} is {member.state}: wait until that change has ended")
+            if membership.moves:
+                raise InputError(f"{membership.moves[0].description}: wait until that move has ended")
             if not view.round.has_ended:
                 raise UnavailableError(f"round {view.round.round_id} is in progress")
             values = build_grown_values(view, membership.build_split(count))

@@ -1,0 +1,89 @@
+"""The copy of a moving partition, and the workers of an earlier etcd cluster, over real HTTPS."""
+
+import asyncio
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from joulefed.config import ReplicaAddress, ReplicaConfig
+from joulefed.deployment.certificates import Authority
+from joulefed.deployment.ports import reserve_ports
+from joulefed.errors import UnavailableError
+from joulefed.protocol.identity import Role
+from joulefed.protocol.membership import Group, Member, Membership, Move
+from joulefed.protocol.settings import RoundSettings
+from joulefed.storage.peer_api import CLUSTER_HEADER
+from joulefed.storage.refs import BlobKind
+from joulefed.storage.replication import ReplicatedBlobStore
+from tests.storage.test_replication import HOST, Replica, store_blob
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+async def start_replicas(tmp_path, monkeypatch):
+    """Start three sources and one target for each further cluster id."""
+    monkeypatch.setattr("joulefed.runtime.retries.RETRY_INTERVAL_S", 0.01)
+    authority = Authority.create(tmp_path / "authority")
+
+    async def start(cluster_ids, replaced_name=None):
+        addresses = tuple(
+            ReplicaAddress(f"r{index}", HOST, port + 4 * index) for index in range(len(cluster_ids))
+        )
+        membership = Membership(generation=2, partition_count=1, members=tuple(map(Member, addresses[:3])))
+        if addresses[3:]:
+            move = Move((0,), "target", True, replaced_name)
+            membership = replace(membership, groups=(Group("target", addresses[3:], ()),), moves=(move,))
+        replicas = []
+        for address, cluster_id in zip(addresses, cluster_ids, strict=True):
+            directory = tmp_path / address.name
+            config = ReplicaConfig(
+                name=address.name,
+                partition_count=1,
+                replicas=addresses,
+                tls=authority.issue_certificate(directory, Role.REPLICA, address.name, host=HOST),
+                data_directory=directory / "data",
+                round=RoundSettings(quorum=1),
+            )
+            replicas.append(replica := Replica(config))
+            stack.push_async_callback(replica.session.close)
+            replica.session.headers[CLUSTER_HEADER] = cluster_id
+            replica.store = ReplicatedBlobStore(config, 0, replica.session, lambda: membership)
+            await replica.start()
+            stack.push_async_callback(replica.runner.cleanup)
+            await replica.store.catch_up(is_disk_complete=True)
+        return replicas
+
+    async with AsyncExitStack() as stack:
+        port = stack.enter_context(reserve_ports(HOST))
+        yield start
+
+
+async def test_copy_waits_for_the_silent_source_with_the_only_intact_copy(start_replicas):
+    first, silent, _, target = await start_replicas("1111")
+    ref = store_blob([first, silent], 1, b"acknowledged")
+    Path(first.disk.get_path(ref)).write_bytes(b"corrupt")
+    silent.is_failing, silent.request_count = True, 0
+    copying = asyncio.create_task(target.store.copy_for_new_list())
+    await wait_until(lambda: copying.done() or silent.request_count >= 3)
+    silent.is_failing = False
+    await copying
+    assert target.has_blob(ref)
+
+
+async def test_copy_does_not_wait_for_the_replaced_source(start_replicas):
+    first, replaced, _, target = await start_replicas("1111", replaced_name="r1")
+    ref = store_blob([first, replaced], 1, b"acknowledged")
+    replaced.is_failing = True
+    await target.store.copy_for_new_list()
+    assert target.has_blob(ref)
+
+
+async def test_workers_from_before_a_restore_count_in_no_majority_and_copy_nothing(start_replicas):
+    restored, earlier, _ = await start_replicas("211")
+    with pytest.raises(UnavailableError, match="cluster_id=2, expected 1"):
+        await restored.store.write_to_majority(BlobKind.SEGMENT, 1, b"unacknowledged")
+    ref = store_blob([restored], 2, b"of the restored cluster")
+    await earlier.store.catch_up(is_disk_complete=True)
+    assert not earlier.has_blob(ref)
