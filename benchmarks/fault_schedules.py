@@ -41,6 +41,8 @@ def run_seed(seed: int, options: argparse.Namespace) -> Result:
     if options.models:
         schedule = add_model_changes(schedule)
     setup = replace(schedule.setup, uses_disk_images=options.disk_images, planted_bug=options.planted_bug)
+    if options.deferred_checkpoints:
+        setup = replace(setup, defers_checkpoints=True)
     if options.dense:
         setup = add_dense_batches(setup)
     if options.dithered:
@@ -88,6 +90,7 @@ def main() -> None:
     parser.add_argument("--dithered", action="store_true", help="the same at one bit, sent at planned times")
     parser.add_argument("--cohorts", action="store_true", help="24 farms, most of them on standby")
     parser.add_argument("--models", action="store_true", help="add, promote and retire models meanwhile")
+    parser.add_argument("--deferred-checkpoints", action="store_true", help="as in a large partition")
     parser.add_argument("--planted-bug", choices=[*PLANTED_BUGS, *CORE_BUGS], default="")
     parser.add_argument("--output-directory", type=Path, help="default: a new temporary directory")
     parser.add_argument("--keep", action="store_true", help="keep the files of passed schedules too")

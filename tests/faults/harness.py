@@ -74,6 +74,7 @@ class Setup(msgspec.Struct, frozen=True):
     changes_models: bool = False  # With `adds_models`: others are added, promoted and retired throughout.
     # Unless 0, a batch with larger sums is staged.
     max_inline_sums_bytes: int = 0
+    defers_checkpoints: bool = False  # Every partition does, like one of 10,000 sensors.
 
     @property
     def disk_type(self) -> type[Disk]:
@@ -136,6 +137,7 @@ class Harness:
         replica = self.machines[name] = Replica(self.cluster, name, setup.disk_type)
         replica.control.planted_bug = b"" if setup.planted_bug in CORE_BUGS else setup.planted_bug.encode()
         replica.control.max_inline_sums_bytes = setup.max_inline_sums_bytes
+        replica.control.defers_checkpoints = setup.defers_checkpoints
         # Separate machines have unrelated monotonic clocks.
         replica.control.monotonic_offset_s = random.Random(f"{setup.seed}/{name}").uniform(0, 1e5)
         if setup.uses_proxies:

@@ -25,7 +25,7 @@ from tests.faults.kinds import members
 from tests.faults.kinds.disks import leave_majority_with_old_disk
 from tests.faults.kinds.fault import Fault
 from tests.faults.runner import STAGE_TIMEOUT_S, publish_first_round
-from tests.faults.schedules import QUICK_SETUP
+from tests.faults.schedules import QUICK_SETUP, add_dense_batches
 from tests.faults.triggers import wait_for_breakpoint
 from tests.faults.workload import sensor
 from tests.faults.workload.client import ProbingClient
@@ -75,6 +75,13 @@ async def test_staged_batch_without_replication_is_reported(tmp_path, wait_for_v
 async def test_missing_duplicate_check_is_reported(tmp_path, wait_for_violation):
     async with start_with_bug(tmp_path, "remove_duplicate_check") as fault:
         await wait_for_violation(fault.harness, "saved.stored_twice")
+
+
+async def test_omitted_content_of_an_unsaved_batch_is_reported(tmp_path, wait_for_violation):
+    dense = add_dense_batches(QUICK_SETUP)
+    fields = {"replica_count": 1, "parameter_count": dense.parameter_count, "fleet": dense.fleet}
+    async with start_with_bug(tmp_path, "omit_content_in_open_round", **fields) as fault:
+        await wait_for_violation(fault.harness, "whole.false_refusal")
 
 
 async def resend_batches_to_target(fault):

@@ -60,6 +60,10 @@ SCHEDULES = {
             Step("cut_all_power", Trigger.UPLOAD_PEAK, 0.5),
         ],
     ),
+    "deferred_checkpoints": (
+        replace(QUICK_SETUP, defers_checkpoints=True),
+        [Step("kill_replica", Trigger.PUBLISHED, 0.5), Step("cut_all_power", Trigger.UPLOAD_PEAK, 0.5)],
+    ),
     "empty_disk": (
         replace(QUICK_SETUP, partition_count=1),
         [Step("leave_majority_with_empty_disk", Trigger.UPLOAD_PEAK, 0.0)],
@@ -112,6 +116,10 @@ def test_promises_hold_and_rounds_resume(name, tmp_path):
     assert result.counts["offers.handed_over"] > 0 and result.counts["offers.released"] > 0
     if schedule.setup.fleet.dense_fraction:
         assert result.counts["payloads.written"] > 0
+    if name == "dense_batches":
+        assert result.counts["admissions.send"] > 0 and result.counts["admissions.omit_content"] > 0
+    if schedule.setup.defers_checkpoints:
+        assert result.counts["rounds.archived_without_checkpoint"] > 0
     if schedule.setup.fleet.declares_sensors:
         assert result.counts["rounds.with_cohort"] > 0 and result.counts["replies.with_batch_gap"] > 0
         assert result.counts["batches.script_1_bits"] > 0 and result.counts["fetches.dithered"] > 0

@@ -34,6 +34,7 @@ class Control(ctypes.Structure):
         ("announcement_lead_s", ctypes.c_double),  # 0: the product's. Read on `CONTROL_SIGNAL`.
         ("planted_bug", ctypes.c_char * 64),
         ("max_inline_sums_bytes", ctypes.c_int),  # 0: the product's thresholds apply.
+        ("defers_checkpoints", ctypes.c_bool),
     )
 
 

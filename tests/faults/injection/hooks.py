@@ -34,11 +34,13 @@ def install_hooks() -> None:
     os.fdatasync = _wrap_fsync(os.fdatasync, control, log_descriptor)
     _skew_clocks(control)
     if "joulefed.coordinator" in sys.orig_argv:
-        from tests.faults.injection.thresholds import install_counters, lower_thresholds
+        from tests.faults.injection.thresholds import defer_checkpoints, install_counters, lower_thresholds
 
         install_counters(directory / COUNTER_LOG_NAME)
         if control.max_inline_sums_bytes:
             lower_thresholds(control.max_inline_sums_bytes)
+        if control.defers_checkpoints:
+            defer_checkpoints()
         _install_breakpoint(control)
         _record_ownership(control)
         _handle_control_signal(control)

@@ -5,6 +5,7 @@ import contextlib
 
 from msgspec.structs import replace
 
+from joulefed.coordinator.api.gateway.uploads import UploadAdmission
 from joulefed.coordinator.log.writer import LogWriter
 from joulefed.coordinator.state import check_ins
 from joulefed.coordinator.state.batches import BatchValidator
@@ -123,6 +124,12 @@ def publish_without_lost_group() -> None:
         return await original(collector, view, readable_segments, farm_count)
 
 
+def omit_content_in_open_round() -> None:
+    @wrap_method(UploadAdmission)
+    def _has_round_closed(original, admission, request):
+        return original(admission, request) or request.digest[0] % 2 == 0
+
+
 PLANTED_BUGS = {
     function.__name__: function
     for function in (
@@ -138,5 +145,6 @@ PLANTED_BUGS = {
         forget_jobs_of_cells,
         skip_copying_for_new_members,
         publish_without_lost_group,
+        omit_content_in_open_round,
     )
 }

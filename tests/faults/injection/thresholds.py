@@ -1,11 +1,13 @@
-"""Hooks that make a small fleet reach staging, and count its uses."""
+"""Hooks that make a small fleet reach the code for large ones, and count its uses."""
 
 import contextlib
 import os
 from pathlib import Path
 
+from joulefed.coordinator.api.gateway.uploads import UploadAdmission
 from joulefed.coordinator.log import staging
 from joulefed.coordinator.log.writer import LogWriter
+from joulefed.coordinator.state import checkpoints
 from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
 from tests.faults.injection.patching import replace_attribute, wrap_method
@@ -13,6 +15,10 @@ from tests.faults.injection.patching import replace_attribute, wrap_method
 
 def lower_thresholds(max_inline_sums_bytes: int) -> None:
     replace_attribute(staging, "MAX_INLINE_SUMS_BYTES", max_inline_sums_bytes)
+
+
+def defer_checkpoints() -> None:
+    replace_attribute(checkpoints, "MIN_LARGE_SENSOR_COUNT", 0)
 
 
 def install_counters(log_path: Path) -> None:
@@ -37,6 +43,14 @@ def install_counters(log_path: Path) -> None:
                 increment_counter("batches.committed_inline")
         if segment.plan is not None:
             increment_counter("plans.compressed" if segment.plan.is_compressed else "plans.uncompressed")
+        if segment.archive is not None:
+            increment_counter("rounds.archived_without_checkpoint")
+
+    @wrap_method(UploadAdmission)
+    def _answer_request(original, admission, key, action):
+        if key in admission._held:
+            increment_counter(f"admissions.{action}")
+        original(admission, key, action)
 
     @wrap_method(ReplicatedBlobStore)
     async def write_to_majority(original, store, kind, *arguments, **options):
