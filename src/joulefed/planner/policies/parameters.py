@@ -4,8 +4,6 @@ from typing import NamedTuple
 
 from joulefed.protocol.outcomes import PolicyName
 
-OVER_SELECTION = 1.3  # The jobs per update of a quorum, for a policy without a forecast.
-
 
 class Policy(NamedTuple):
     # The quota comes from the forecast, and is partly filled with offers. Otherwise it is zero until the wake

@@ -16,6 +16,7 @@ needs no way to wake a sensor: if the round outlasts the forecast, the best arri
 """
 
 import math
+from collections import Counter
 
 import numpy as np
 
@@ -23,18 +24,19 @@ from joulefed.planner.arrays import find_row_minimums, hash_to_unit_interval
 from joulefed.planner.estimates.history import DEFAULT_SUCCESS_RATE
 from joulefed.planner.estimates.round_state import FORECAST_FRACTION, MIN_INTERVAL_S, RoundState
 from joulefed.planner.ledger.tables import JobPhase
-from joulefed.planner.policies.parameters import OVER_SELECTION
 from joulefed.planner.policies.priorities import prefer_least_wear, prioritize_sensors
 from joulefed.planner.selection.admission import Admission
+from joulefed.planner.selection.demand import Demand
 from joulefed.planner.selection.forecast import Forecast
 from joulefed.planner.selection.options import Options
 from joulefed.planner.selection.snapshot import Snapshot
-from joulefed.planner.types import Floats
+from joulefed.planner.types import Floats, ModelQuota
 from joulefed.protocol.outcomes import DecisionReason
 from joulefed.protocol.sensor_timing import DURATION_MARGIN, IDLE_PRIORITY_SCALE, REQUEST_LEAD_S
 
 OFFLOAD_WAIT_FRACTION = 0.7  # Of the time until the sensor's turn, which losses bring forward.
 LOCAL_WAIT_FRACTION = 0.4  # Of the job's duration plus its lateness.
+OVER_SELECTION = 1.3
 MIN_POLL_INTERVAL_S, POLL_SPREAD_S = 2.0, 1.0
 POLL_BACKOFF_FRACTION = 0.2  # Of the elapsed time, while the end of the window is unknown.
 
@@ -174,9 +176,10 @@ def fill_window_quota(
         if total_count + spare_count < quorum and len(peers) == len(snapshot.peers) and not job_count:
             reason = DecisionReason.QUORUM_UNREACHABLE
         else:
-            total_quota = snapshot.demand.window_quota if snapshot.demand else OVER_SELECTION * quorum
-            quota = math.ceil(total_quota * own_count / max(total_count, 1) - 1e-9) - job_count
-            if quota > 0:
+            quota = math.ceil(OVER_SELECTION * quorum * own_count / max(total_count, 1) - 1e-9) - job_count
+            if snapshot.demand:
+                quota = _fill_each_model(snapshot, snapshot.demand, admission)
+            elif quota > 0:
                 quota -= _fill_from_waiting_sensors(snapshot, admission, quota)
             if state.policy.has_floor:
                 asking = options.select_rows((asked_at_s <= admission.now_s).nonzero()[0])
@@ -237,6 +240,22 @@ def _compute_horizons(state: RoundState, options: Options) -> Floats:
     return np.asarray(state.spec.settings.close_after_s - DURATION_MARGIN * options.duration_s)
 
 
+def _fill_each_model(snapshot: Snapshot, demand: Demand, admission: Admission) -> float:
+    """Fill the models' quorums, and then their margins. Return how many jobs are still lacking."""
+    state, counts = snapshot.state, Counter[ModelQuota]()
+    for factor in (1.0, OVER_SELECTION):
+        lacking_count = 0.0
+        for model, quota in demand.list_job_quotas(factor):
+            if quota > counts[model]:
+                start = len(admission.jobs)
+                state.served_bits = model.bit
+                counts[model] += round(_fill_from_waiting_sensors(snapshot, admission, quota - counts[model]))
+                state.served_bits = demand.served_bits
+                state.sensors.model[admission.jobs["sensor"][start:]] = model.index
+                lacking_count += max(quota - counts[model], 0)
+    return lacking_count
+
+
 def _fill_from_waiting_sensors(snapshot: Snapshot, admission: Admission, quota: float) -> float:
     state = snapshot.state
     ledger, now_s, limit_at_s = state.ledger, admission.now_s, state.limit_at_s
@@ -245,11 +264,10 @@ def _fill_from_waiting_sensors(snapshot: Snapshot, admission: Admission, quota: 
     is_waiting &= (ledger.reports.reason != DecisionReason.STANDBY.value) | (
         ledger.reports.poll_at_s <= now_s
     )
+    is_waiting[admission.jobs["sensor"]] = False
     options = Options(state, ledger.get_balances(is_waiting.nonzero()[0], now_s), now_s)
     if not len(rows := (options.is_feasible & ~options.is_last_resort).nonzero()[0]):
         return 0.0
-    if snapshot.demand:
-        options = snapshot.demand.restrict_modes(options)
     if not state.policy.repairs:
         admission.queues.free_slot_counts[:], limit_at_s = len(rows), np.inf
     choice = prioritize_sensors(state, options.select_rows(rows), admission.queues, quota, now_s)

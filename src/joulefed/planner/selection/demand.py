@@ -18,7 +18,6 @@ from joulefed.planner.cohorts import find_scarce_models
 from joulefed.planner.estimates.history import DEFAULT_SUCCESS_RATE, update_rate
 from joulefed.planner.estimates.progress import Progress
 from joulefed.planner.estimates.round_state import NO_MODEL, SURPLUS, RoundState
-from joulefed.planner.policies.parameters import OVER_SELECTION
 from joulefed.planner.selection.candidates import Candidates
 from joulefed.planner.selection.farm_limits import FarmLimits
 from joulefed.planner.selection.options import Options
@@ -74,8 +73,6 @@ class Demand:
         self.served_bits = sum(model.bit for model in self._list_served())
 
         self.pursued_quorum = int(quorums @ is_pursued)
-        self._window_spare_counts = (np.ceil(OVER_SELECTION * quorums) - quorums) * is_pursued
-        self.window_quota = self.pursued_quorum + float(self._window_spare_counts.sum())
         expected_counts = self._get_totals("expected_count")
         lossless_counts = self._get_totals("accepted_count") + self._get_totals("pending_count")
         self.variances = (lossless_counts - expected_counts).clip(0)
@@ -88,7 +85,16 @@ class Demand:
         # The other partitions' expected updates by their targets.
         self.peer_counts = self._get_totals("committed_count") - self.committed_counts
         self._added_counts = np.zeros(len(models))
+        self._job_counts = np.array([np.count_nonzero(progress.models == model.index) for model in models])
         self.shares = self.compute_shares(None)
+        own_counts, total_counts = (
+            np.array(
+                [min(item.accepted_count + item.pending_count + item.possible_count, 1e9) for item in items]
+            )
+            for items in (self._own, self.totals)
+        )
+        self._initial_shares = own_counts / total_counts.clip(1)  # As if no job had been assigned.
+        self._initial_shares[total_counts == 1e9] = 1 / self._partition_count
         # The updates that this partition should add. A forecast replaces them with its own.
         self.quotas = self.shares * (quorums + margins - expected_counts).clip(0) * self.is_served
 
@@ -120,6 +126,17 @@ class Demand:
         own_counts = plan_share * own[:, 0] / own[:, 1].clip(1e-9) + 1e-12
         peer_counts = (1 - plan_share) * peers[:, 0] / peers[:, 1].clip(1e-9)
         return np.asarray(own_counts / (own_counts + peer_counts))
+
+    def list_job_quotas(self, factor: float) -> list[tuple[ModelQuota, int]]:
+        """Return each served model's further jobs here for `factor` times its quorum, the scarcest first."""
+        quorums = np.array([model.quorum for model in self.models])
+        quotas = (
+            np.ceil(factor * quorums * self._initial_shares - 1e-9) - self._job_counts - self._added_counts
+        )
+        order = self._get_totals("possible_count").argsort(kind="stable")
+        return [
+            (self.models[position], int(quotas[position])) for position in order if self.is_served[position]
+        ]
 
     def build_forecasts(self) -> tuple[ModelForecast, ...]:
         """Return this partition's forecasts, with the jobs that plans have added since."""
@@ -186,8 +203,8 @@ class Demand:
     def label_jobs(self, jobs: Records) -> Records:
         """As `label_offers`. No model gets a spare job while another that could use it lacks one."""
         limits = [self.shares * self._jobless_counts, self.quotas / DEFAULT_SUCCESS_RATE]
-        if not self._state.policy.has_forecast:
-            limits += [limits[0] + part * self.shares * self._window_spare_counts for part in (0.5, 1.0)]
+        if not self._state.policy.has_forecast:  # Its jobs were chosen model by model.
+            limits.clear()
         return self._label_rows(jobs, [*limits, np.full(len(self.models), np.inf)], self._added_counts)
 
     def _label_rows(self, jobs: Records, stages: list[Floats], counts: Floats) -> Records:
@@ -264,6 +281,7 @@ def _forecast_models(
         is_pending |= progress.is_running & ~(is_live & progress.is_local)
     is_heard = state.ledger.gateways.contact_at_s[progress.gateways] >= progress.due_at_s
     is_trial = progress.is_due & (is_heard | ~progress.is_running)
+    prior_rate = max(progress.offload_rate, DEFAULT_SUCCESS_RATE)  # Earlier losses may have ended.
     forecasts = []
     joint_bits = 0
     for position, model in enumerate(state.models):
@@ -271,7 +289,7 @@ def _forecast_models(
         joint_bits |= model.bit
         accepted_count = int(np.count_nonzero(progress.is_accepted & is_own))
         expected_count = accepted_count + float(progress.success_rates @ is_own)
-        success_rate = update_rate(DEFAULT_SUCCESS_RATE, progress.is_accepted[is_trial & is_own])
+        success_rate = update_rate(prior_rate, progress.is_accepted[is_trial & is_own])
         forecast = ModelForecast(
             accepted_count=accepted_count,
             pending_count=int(np.count_nonzero(is_pending & is_own)),

@@ -27,12 +27,18 @@ class Supply:
         is_doubtful = options.is_last_resort.copy()
         if state.get_elapsed_time(now_s) < state.floor_start_s:  # A gateway that is down may return.
             is_doubtful |= ~progress.is_live.take(options.local_gateways)
-        # After its gateway's outage, a sensor retries with backoff, at a time that nothing predicts.
-        is_doubtful |= state.contacts.table.retry_end_at_s[options.local_gateways] > -np.inf
         weights[: candidates.arrived_count][is_doubtful[: candidates.arrived_count]] = 1.0
-        if not arrivals.has_window_ended(heard_s):
-            missing = slice(candidates.arrived_count, candidates.known_count)
-            weights[missing] = np.maximum(weights[missing].clip(MIN_MISSING_WEIGHT), is_doubtful[missing])
+        # After an outage, a sensor retries its request with backoff, at a time that nothing predicts.
+        arrived = options.sensors[: candidates.arrived_count]
+        is_polling = (ledger.reports.poll_at_s[arrived] < np.inf) & progress.is_live[
+            ledger.reports.relay[arrived]
+        ]
+        weights[: candidates.arrived_count][is_polling] = 1.0
+        missing = np.arange(candidates.arrived_count, candidates.known_count)
+        if arrivals.has_window_ended(heard_s):
+            had_outage = state.contacts.table.retry_end_at_s > -np.inf
+            missing = missing[had_outage[ledger.reports.relay[options.sensors[missing]]]]
+        weights[missing] = np.maximum(weights[missing].clip(MIN_MISSING_WEIGHT), is_doubtful[missing])
 
         standby_gateways, standby_bits, standby_weights = _list_standby_sensors(state)
         self._farms = np.append(options.farms, table.farm[standby_gateways])
