@@ -41,7 +41,7 @@ def check_job_shares(evidence: Evidence) -> Iterator[Violation]:
         if outcome is None:
             continue
         quorum = next((part.quorum for part in outcome.models if part.model_id == model_id), outcome.quorum)
-        if update_count <= quorum / 3:
+        if update_count <= max(quorum / 3, 1):  # A share is at least one job.
             continue
         farm_count = min(outcome.farm_count, _count_farms_at_last_assignment(evidence, round_id, farm_id))
         gateway_farms = _find_training_gateways(evidence, round_id, model_id) if model_id else {}
