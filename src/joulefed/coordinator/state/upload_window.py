@@ -21,20 +21,23 @@ from enum import Enum, auto
 
 INITIAL_WINDOW_BYTES = 2**22
 MAX_WINDOW_BYTES = 2**26  # Half of the owner's queue.
-MAX_WINDOW_S = 2.5  # At the highest rate.
+MAX_WINDOW_S = 3.5  # At the highest rate.
 MIN_COUNTED_UPLOAD_COUNT = 2  # So that one batch is sent while another is committed, whatever their size.
 MIN_BACKLOG_FRACTION = (
     0.01  # Of the waiting bytes: the window's floor, since the queue may be of other traffic.
 )
 MAX_BURST_S = 0.1  # The unused time for which the rate makes up.
-COMMIT_TARGET_S = 1.0  # From the arrival of a batch to its reply, beyond the wait for the next commit.
+COMMIT_TARGET_S = 2.0  # From the arrival of a batch to its reply, beyond the wait for the next commit.
 # Each reply changes the window by this many times its batch's size, times the unused part of the target.
 WINDOW_GAIN = 2.0
 MAX_INCREASE = 1.0
 MAX_DECREASE = 0.3
 # Soon after an overload, the window is near the right size, and would oscillate if it doubled again.
 RECENT_OVERLOAD_S = 10.0
-MAX_CAUTIOUS_INCREASE = 0.15
+MAX_CAUTIOUS_INCREASE = 0.25
+# Without a queue on the link, late commits leave room for this many. They may be late because of their fixed
+# cost, which fewer batches in each would only multiply.
+EFFICIENT_BATCH_COUNT = 256
 CONGESTION_FACTOR = 0.95  # Per measurement of the link.
 SLOW_BACKHAUL_S = 1.0
 CONGESTED_ARRIVAL_TIMEOUT_S = 20.0  # The gateway may be gone.
@@ -69,6 +72,7 @@ class UploadWindow:
         self._next_admission_s = -math.inf
         self._is_link_congested = False
         self._overloaded_at_s = -math.inf
+        self._congested_at_s = -math.inf
 
     def add_waiting(self, upload: Upload) -> None:
         """Replace any earlier attempt.
@@ -98,8 +102,9 @@ class UploadWindow:
         """A window that is not used does not grow, since the next burst would fill it at once."""
         if self.uploads.get(upload.key) is not upload:
             return
+        is_used = 2 * self._counted_bytes >= self.window_bytes
         max_change = MAX_INCREASE
-        if self._is_link_congested or 2 * self._counted_bytes < self.window_bytes:
+        if self._is_link_congested or not is_used:
             max_change = 0.0
         elif now_s < self._overloaded_at_s + RECENT_OVERLOAD_S:
             max_change = MAX_CAUTIOUS_INCREASE
@@ -108,8 +113,13 @@ class UploadWindow:
         change = min(max(change, -MAX_DECREASE), max_change)
         if change < 0:
             self._overloaded_at_s = now_s
+        min_bytes: float = upload.size_bytes
+        if now_s > self._congested_at_s + RECENT_OVERLOAD_S:
+            efficient_bytes = min(EFFICIENT_BATCH_COUNT * upload.size_bytes, MAX_WINDOW_BYTES // 2)
+            growth_bytes = is_used * MAX_CAUTIOUS_INCREASE * upload.size_bytes
+            min_bytes = max(min(efficient_bytes, self.window_bytes + growth_bytes), min_bytes)
         window_bytes = self.window_bytes + change * upload.size_bytes
-        self.window_bytes = min(max(window_bytes, upload.size_bytes), MAX_WINDOW_BYTES)
+        self.window_bytes = min(max(window_bytes, min_bytes), MAX_WINDOW_BYTES)
         self.remove_upload(upload.key)
 
     def record_link_state(self, is_congested: bool, now_s: float) -> None:
@@ -126,7 +136,7 @@ class UploadWindow:
                 self._discount_upload(upload)
         if is_congested and 2 * self._counted_bytes >= self.window_bytes:
             self.window_bytes *= CONGESTION_FACTOR
-            self._overloaded_at_s = now_s
+            self._overloaded_at_s = self._congested_at_s = now_s
         floor_bytes = min(MIN_BACKLOG_FRACTION * waiting_bytes, INITIAL_WINDOW_BYTES)
         self.window_bytes = max(self.window_bytes, floor_bytes)
 

@@ -17,7 +17,9 @@ from joulefed.runtime.threads import run_computation
 
 LONG_POLL_TIMEOUT_S = 0.5  # An owner that is still summing then reports its progress.
 RESPONSE_TIMEOUT_S = 2.0
-MIN_SUMS_BYTES_PER_S = 8e6  # Over a slower link, the leader rather reads the log.
+# The leader then reads the log, which is far larger than the sums. A takeover ends the wait sooner.
+SUMS_TIMEOUT_S = 8.0
+MIN_SUMS_BYTES_PER_S = 1e6
 
 OwnerCaller = Callable[[int, Endpoint[Any, bytes], Any, float], Awaitable[bytes]]
 
@@ -85,7 +87,7 @@ class SumsService:
     ) -> Accumulator:
         layout = self.get_layout(query.model_id)
         size_bytes = 8 * layout.block_count * layout.block_size
-        timeout_s = RESPONSE_TIMEOUT_S + size_bytes / MIN_SUMS_BYTES_PER_S
+        timeout_s = SUMS_TIMEOUT_S + size_bytes / MIN_SUMS_BYTES_PER_S
         return Accumulator.from_bytes(await self._call_owner(partition, endpoint, query, timeout_s), layout)
 
     def _get_summer(self, partition: int, digest: str) -> RoundSummer:

@@ -4,9 +4,10 @@ import math
 from collections.abc import Iterator, Sequence
 
 from joulefed.protocol.messages import MAX_ITEMS_PER_REQUEST
+from joulefed.protocol.uploads import MIN_ADMITTED_BYTES
 
 MAX_BATCHES_IN_FLIGHT = 4
-MAX_PIPELINED_BYTES = 2**16  # Behind a larger upload, a batch would only queue, and could not grow.
+MAX_PIPELINED_BYTES = MIN_ADMITTED_BYTES  # Behind more, a batch would only queue, and could not grow.
 # Past this many slices of distinct blocks, summing saves little, and the batch takes long to send.
 MAX_HELD_SLICE_COUNT = 16
 # Fractions of a job's CPU time. A large batch waits for the jobs that are predicted to end within the first

@@ -84,6 +84,7 @@ class LinkPacer:
         self._controller = RateController()
         self._get_max_rate: Callable[[], float] = lambda: math.inf
         self._next_start_s = 0.0
+        self._uploads_until_s = -math.inf
         self._is_rate_limited = False  # Since the last probe.
         self._backlog_bytes = 0.0
         self._peak_backlog_bytes = 0.0
@@ -108,11 +109,13 @@ class LinkPacer:
 
     async def measure_queue_delay(self) -> float:
         """Return the time for which a packet now waits for the link, in both directions; 0 if unknown."""
+        self._uploads_until_s = time.monotonic() + IDLE_PROBE_INTERVAL_S  # Their queue is no base delay.
         return await self._probe.measure_queue_delay() or 0.0
 
     async def _measure_idle_link(self, list_peers: Callable[[], Sequence[Peer]]) -> None:
         while True:
-            if not (self._is_busy.is_set() and self._probe.has_peers):
+            is_idle = not self._is_busy.is_set() and time.monotonic() > self._uploads_until_s
+            if is_idle or not self._probe.has_peers:
                 is_needed = sys.platform == "linux" and len(self.streams) >= MIN_RATE_LIMITED_COUNT
                 await self._probe.measure_base_delays(list_peers() if is_needed else ())
             await asyncio.sleep(IDLE_PROBE_INTERVAL_S)
