@@ -6,7 +6,7 @@ import gc
 import os
 import sys
 import threading
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -123,13 +123,19 @@ async def _admit_gateways(workers: Sequence[Worker], servers: Iterable[Server]) 
 async def _run_worker(worker: Worker, server: Server) -> None:
     structlog.contextvars.bind_contextvars(partition=worker.index)
 
-    async def run_after_reclaims(run: Callable[[], Awaitable[None]]) -> None:
+    async def serve_clients() -> None:
         await wait_for_reclaims(worker.process_workers.values())
-        await run()
+        await server.serve_clients(worker)
+
+    async def run_partition() -> None:
+        if not is_reclaiming(worker):
+            await wait_for_reclaims(worker.process_workers.values())
+            await wait_for_owners([worker])
+        await worker.run_partition()
 
     await asyncio.gather(
-        run_after_reclaims(lambda: server.serve_clients(worker)),
-        worker.run_partition() if is_reclaiming(worker) else run_after_reclaims(worker.run_partition),
+        serve_clients(),
+        run_partition(),
         worker.run_retention(),
         worker.follow_slow_replicas(),
         worker.blobs.run_repair(worker.is_round_active),

@@ -32,12 +32,15 @@ async def test_other_work_waits_for_the_replicas_own_partition(monkeypatch, outc
     await asyncio.wait_for(waiting, TIMEOUT_S)
 
 
-@pytest.mark.parametrize(("timeout_s", "call_count"), [(1e3, 3), (0.0, 0)])
-async def test_handshakes_wait_until_each_owner_answers_or_the_timeout(monkeypatch, timeout_s, call_count):
+@pytest.mark.parametrize(
+    ("timeout_s", "is_machine_up", "call_count"), [(1e3, True, 3), (1e3, False, 0), (0.0, True, 0)]
+)
+async def test_only_a_starting_owner_is_awaited(monkeypatch, timeout_s, is_machine_up, call_count):
     monkeypatch.setattr(startup, "MAX_OWNER_WAIT_S", timeout_s)
-    own, standby, _ = create_workers("abc")
-    own.owner = object()
+    own, standby, unowned = create_workers(["a", "b", None])
+    standby.probe_owner = AsyncMock(return_value=is_machine_up)
+    standby.find_owner_url = str
     replies = [UnavailableError("catching up"), *(SimpleNamespace(is_owner=item) for item in (False, True))]
     standby.call_owner = AsyncMock(side_effect=replies)
-    await startup.wait_for_owners([own, standby])
+    await startup.wait_for_owners([own, standby, unowned])
     assert standby.call_owner.await_count == call_count

@@ -208,7 +208,7 @@ class Worker:
                 await tracker.read_view(due_s)
             elif probe_s <= time_s:
                 self._probed_at_s = time_s
-                if not await self._probe_owner():
+                if not await self.probe_owner():
                     self._probe_failed_at_s = time_s
             else:
                 keys = (self._head_key, ROUND_KEY, HEARTBEAT_REQUEST_KEY, *self._list_member_keys())
@@ -216,7 +216,7 @@ class Worker:
             if self.membership != membership:
                 self._ready_since_s = time.monotonic()
 
-    async def _probe_owner(self) -> bool:
+    async def probe_owner(self) -> bool:
         """Return False if the partition has an owner whose supervisor does not respond."""
         if member := self.membership.find_member(self.tracker.view.heads[self.index].owner):
             timeout_s = (UNREACHABLE_FACTOR - PROBE_FACTOR) * self.config.failover_timeout_s

@@ -1,9 +1,10 @@
 """The order in which the workers of a process start (journal/reconnection-storms.md).
 
 After a power cut, each head still names its last owner. That replica replays those logs first. If its
-standbys' replays shared the core, the successors would take the partitions, and divide them unevenly.
+standbys' replays shared the core, the successors would take the partitions, and divide them unevenly. For
+the same reason, a standby first waits for an owner whose machine runs, but which is still catching up.
 
-Gateways' handshakes wait until every partition has an owner. Before that, a worker could only refuse the
+Gateways' handshakes wait for all those owners. Before that, a worker could only refuse the
 gateway, which would repeat the handshake elsewhere, and its busy event loop would slow its peers' catch-up.
 """
 
@@ -18,7 +19,7 @@ from joulefed.protocol.endpoints import HEALTH
 from joulefed.protocol.operator import Parameters
 
 MAX_RECLAIM_S = 10.0
-MAX_OWNER_WAIT_S = 5.0  # Longer than the takeover from a replica that has not returned.
+MAX_OWNER_WAIT_S = 5.0
 MAX_HANDSHAKE_PAUSE_S = 20.0  # A worker with an empty disk may catch up for minutes.
 POLL_INTERVAL_S = 0.1
 HEALTH_TIMEOUT_S = 1.0
@@ -37,13 +38,14 @@ async def wait_for_reclaims(workers: Iterable[Worker]) -> None:
 async def wait_for_owners(workers: Iterable[Worker]) -> None:
     deadline_s = time.monotonic() + MAX_OWNER_WAIT_S
     for worker in workers:
-        while time.monotonic() < deadline_s and not await _has_owner(worker):
+        while time.monotonic() < deadline_s and await _is_owner_starting(worker):
             await asyncio.sleep(POLL_INTERVAL_S)
 
 
-async def _has_owner(worker: Worker) -> bool:
-    if worker.owner is not None:
-        return True
+async def _is_owner_starting(worker: Worker) -> bool:
+    owner_name = worker.tracker.view.heads[worker.index].owner
+    if owner_name in (None, worker.config.name) or not await worker.probe_owner():
+        return False
     with suppress(JoulefedError):
-        return (await worker.call_owner(worker.index, HEALTH, Parameters(), HEALTH_TIMEOUT_S)).is_owner
-    return False
+        return not (await worker.call_owner(worker.index, HEALTH, Parameters(), HEALTH_TIMEOUT_S)).is_owner
+    return worker.find_owner_url(worker.index) is not None
