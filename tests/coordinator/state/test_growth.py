@@ -1,7 +1,7 @@
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.records import CONTROL_KEY, Counts, Head, LogPosition, get_head_key
-from joulefed.coordinator.state.growth import build_grown_values
+from joulefed.coordinator.state.growth import build_grown_values, is_log_awaited
 from joulefed.coordinator.state.rounds import count_farms, open_round
 from joulefed.planner.types import PartitionForecast
 from joulefed.protocol.membership import Membership
@@ -21,6 +21,14 @@ def test_each_farm_counts_once_while_only_some_partitions_have_split():
         assert (
             count_farms(replace(view, control=control, heads=[build_head(*parent), build_head(*child)])) == 7
         )
+
+
+def test_an_unsplit_partition_holds_only_its_own_and_its_ancestors_logs():
+    view = MemoryLog().view
+    view = replace(view, control=replace(view.control, former_partition_counts=(2, 4)))
+    for split_count, expected in ((2, []), (1, [3, 7]), (0, [1, 3, 7])):
+        heads = [*[build_head(0, 2)] * 7, build_head(0, split_count)]
+        assert [index for index in range(8) if is_log_awaited(replace(view, heads=heads), index)] == expected
 
 
 def test_forecast_of_only_the_unsplit_partitions_lowers_no_quorum():

@@ -21,7 +21,7 @@ from joulefed.coordinator.log.records import (
     get_head_key,
 )
 from joulefed.coordinator.log.staging import BatchStager
-from joulefed.coordinator.state.growth import build_registry_copy, build_split
+from joulefed.coordinator.state.growth import build_registry_copy, build_split, is_log_awaited
 from joulefed.coordinator.state.partition import Partition, advance_position
 from joulefed.coordinator.state.retention import (
     Quotas,
@@ -151,8 +151,7 @@ class LogWriter:
         self._quota_check_due_s = time.monotonic() + QUOTA_CHECK_INTERVAL_S
         floors = committed = self._tracker.view.heads[partition.index].get_floors()
         sizes = list(map(self._blobs.get_round_sizes, LOG_TIERS))
-        # A new partition needs its parent's log until it has split.
-        if not any(head.position.is_split_due(view.control) for head in view.heads):
+        if not is_log_awaited(view, partition.index):
             own_bytes = measure_retained_bytes(floors, sizes)
             spaces = self._blobs.get_disk_spaces()
             quotas = compute_group_quotas(

@@ -73,6 +73,20 @@ def build_grown_values(view: View, membership: Membership) -> dict[str, msgspec.
     return values
 
 
+def is_log_awaited(view: View, partition: int) -> bool:
+    """Return whether `partition`, or one that starts from its log, has yet to split.
+
+    Other partitions do not count, because those of a lost group cannot split.
+    """
+    counts = (*view.control.former_partition_counts, len(view.heads))
+    return any(
+        index % count == partition
+        for index, head in enumerate(view.heads)
+        if head.position.is_split_due(view.control)
+        for count in counts[head.position.split_count :]
+    )
+
+
 def build_registry_copy(partition: Partition) -> Checkpoint:
     """Return the sensors' indexes before a split. They are stored as receipts, and so expire with them."""
     position = partition.position
