@@ -42,13 +42,14 @@ def test_recovery_needs_more_speed_than_staying_an_owner(own_speed, peer_speeds,
     assert rules.has_recovered(own_speed, peer_speeds) is expected
 
 
-def test_each_passed_test_delays_the_next_more_until_they_have_been_rare():
+@pytest.mark.parametrize(("was_comparison", "longest_s"), [(False, [4, 4, 4]), (True, [8, 16, 16])])
+def test_each_passed_test_delays_the_next_more_until_they_have_been_rare(was_comparison, longest_s):
     cooldown = rules.Cooldown()
     delays_s = []
     for now_s in (*range(7), 1000):
-        cooldown.record_passed_test(now_s)
+        cooldown.record_passed_test(now_s, was_comparison)
         delays_s.append(cooldown.until_s - now_s)
-    assert delays_s == [0.5, 1, 2, 4, 8, 16, 16, 0.5]
+    assert delays_s == [0.5, 1, 2, 4, *longest_s, 0.5]
 
 
 @pytest.fixture
@@ -108,7 +109,9 @@ async def test_own_load_counts_as_speed_of_the_disk(
 async def test_fault_of_all_that_heals_during_a_comparison_marks_no_replica(cluster, monkeypatch):
     """The peers get their requests only after the healing, and so measure their full speed."""
     config = cluster.replica_configs["replica-1"]
-    speed_monitor = monitor.SpeedMonitor(Mock(config=config, membership=config.seed_membership), None)
+    speed_monitor = monitor.SpeedMonitor(
+        Mock(config=config, membership=config.seed_membership, snapshot={}), None
+    )
     has_healed = asyncio.Event()
 
     async def measure_speed(*_):
@@ -128,7 +131,9 @@ async def test_fault_of_all_that_heals_during_a_comparison_marks_no_replica(clus
 
 async def test_lack_of_processor_time_does_not_count_against_the_link(cluster):
     config = cluster.replica_configs["replica-1"]
-    speed_monitor = monitor.SpeedMonitor(Mock(config=config, membership=config.seed_membership), None)
+    speed_monitor = monitor.SpeedMonitor(
+        Mock(config=config, membership=config.seed_membership, snapshot={}), None
+    )
 
     async def measure_speed(*_):
         time.sleep(0.3)

@@ -57,7 +57,7 @@ async def drop_large_packets(fault: Fault) -> None:
     name = fault.target.name
     rule = Rule(lambda flow: flow.sender != flow.receiver == name, min_size_bytes=min_size_bytes)
     with fault.harness.network.apply_rule(rule):
-        await _require_handover(fault, must_be_named=False)
+        await _require_handover(fault)
 
 
 async def slow_down_disk_of_owner(fault: Fault) -> None:
@@ -68,12 +68,13 @@ async def slow_down_disk_of_owner(fault: Fault) -> None:
         fault.target.control.fsync_delay_s = 0.0
 
 
-async def _require_handover(fault: Fault, must_be_named: bool = True) -> None:
+async def _require_handover(fault: Fault) -> None:
+    """A link can be so slow that no request crosses it. The status then shows the replica as not ready."""
     name = fault.target.name
     while fault.is_alone:
         status = await _read_status(fault)
         is_named = any(replica.name == name for replica in status.slow_replicas)
-        if name not in status.owners and (is_named or not must_be_named):
+        if name not in status.owners and (is_named or not await fault.harness.are_replicas_ready(name)):
             fault.harness.log_event(f"{name} owns nothing; slow_replicas={status.slow_replicas}")
             fault.harness.counts["handovers"] += 1
             break

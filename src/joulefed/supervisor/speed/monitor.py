@@ -81,7 +81,7 @@ class SpeedMonitor:
         processes = OwnProcesses()
         self._meters: dict[Resource, Meter] = {
             Resource.CPU: CpuMeter(processes),
-            Resource.LINK: LinkMeter(self._echo_session, self._list_peers, self._get_link_bps),
+            Resource.LINK: LinkMeter(self._echo_session, self._list_echo_peers, self._get_link_bps),
             Resource.DISK: DiskMeter(processes, driver.config.data_directory),
         }
         if member is not None:
@@ -142,7 +142,6 @@ class SpeedMonitor:
                 for resource in await self._confirm_delays():
                     if state := await self._test_resource(resource):
                         return state
-                    self._cooldowns[resource].record_passed_test(time.monotonic())
             await _sleep_with_jitter(PROBE_INTERVAL_S)
 
     async def _probe_resources(self, resources: Iterable[Resource]) -> list[Resource]:
@@ -168,6 +167,7 @@ class SpeedMonitor:
         own_speed = await self._measure_own_speed(resource, rules.SLOW_FRACTION)
         logger.info("speed_tested", resource=resource.value, speed=round(own_speed, 2))
         if own_speed >= rules.SLOW_FRACTION:
+            self._cooldowns[resource].record_passed_test(time.monotonic(), was_comparison=False)
             return None
         own_speeds = [own_speed]
         is_slow = None
@@ -178,11 +178,12 @@ class SpeedMonitor:
             )
             is_slow = rules.is_slow(own_speeds, majority_speed)
         if not is_slow:
+            self._cooldowns[resource].record_passed_test(time.monotonic(), was_comparison=True)
             return None
         return SlowReplica(self._name, resource, round(statistics.mean(own_speeds) / majority_speed, 2))
 
     async def _measure_own_speed(self, resource: Resource, target_speed: float = 1.0) -> float:
-        speed = await self._measure_speed(resource, self._list_peers(), target_speed)
+        speed = await self._measure_speed(resource, self._list_echo_peers(), target_speed)
         return 1.0 if speed is None else speed
 
     async def _measure_speed(
@@ -330,6 +331,12 @@ class SpeedMonitor:
             item for item in group.addresses if item.name in group.owner_names and item.name != self._name
         ]
 
+    def _list_echo_peers(self) -> list[ReplicaAddress]:
+        """A slow peer would lower this replica's result, and needs its link for other traffic."""
+        peers = self._list_peers()
+        states = parse_slow_states(self._driver.snapshot)
+        return [peer for peer in peers if not states.get(peer.name)] or peers
+
     def _get_round(self) -> RoundEntry | None:
         entry = self._driver.snapshot.get(ROUND_KEY)
         return None if entry is None else decode_stored(entry.value, RoundEntry)
@@ -367,6 +374,7 @@ class SpeedMonitor:
             await asyncio.wait_for(self._store_state(caller, state), CALL_TIMEOUT_S)
         except TimeoutError:
             raise web.HTTPServiceUnavailable(text=f"{self._name} cannot write to etcd") from None
+        self._tasks.start_task(self._driver.read_metadata())
         return web.Response()
 
 

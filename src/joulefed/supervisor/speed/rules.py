@@ -22,7 +22,8 @@ RECOVERY_TEST_COUNT = 3
 MIN_RETEST_INTERVAL_S = 2.0
 MAX_RETEST_INTERVAL_S = 20.0
 MIN_COOLDOWN_S = 0.5
-MAX_COOLDOWN_S = 16.0
+MAX_COOLDOWN_S = 4.0
+MAX_COMPARISON_COOLDOWN_S = 16.0  # A comparison loads every replica.
 COOLDOWN_WINDOW_S = 90.0
 
 
@@ -54,8 +55,9 @@ class Cooldown:
         self.until_s = -math.inf
         self._test_times_s: deque[float] = deque()
 
-    def record_passed_test(self, now_s: float) -> None:
+    def record_passed_test(self, now_s: float, was_comparison: bool) -> None:
         while self._test_times_s and self._test_times_s[0] < now_s - COOLDOWN_WINDOW_S:
             self._test_times_s.popleft()
-        self.until_s = now_s + min(MIN_COOLDOWN_S * 2 ** len(self._test_times_s), MAX_COOLDOWN_S)
+        max_s = MAX_COMPARISON_COOLDOWN_S if was_comparison else MAX_COOLDOWN_S
+        self.until_s = now_s + min(MIN_COOLDOWN_S * 2 ** len(self._test_times_s), max_s)
         self._test_times_s.append(now_s)
