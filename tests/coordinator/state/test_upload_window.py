@@ -76,7 +76,7 @@ def test_late_commits_leave_room_for_full_segments_unless_the_link_has_a_queue(i
         for key in range(500):
             window.add_waiting(Upload(key, key, SIZE_BYTES, 1))
         uploads = list(window.admit_uploads(UNLIMITED, now_s))
-        window.record_link_state(is_congested, now_s)
+        window.record_link_state(0.02 * is_congested, now_s)
         commit_uploads(window, uploads, now_s, 5.0)
     assert len(uploads) < WINDOW_COUNT / 2 if is_congested else len(uploads) > 3 * WINDOW_COUNT
 
@@ -92,7 +92,7 @@ def test_unused_window_does_not_grow():
 def test_slow_uploads_make_room_only_if_the_link_has_no_queue(is_congested, expected_count):
     window = fill_window(1000)
     assert len(list(window.admit_uploads(UNLIMITED, 0.0))) == WINDOW_COUNT
-    window.record_link_state(is_congested, 5.0)
+    window.record_link_state(0.02 * is_congested, 5.0)
     assert len(list(window.admit_uploads(UNLIMITED, 5.0))) == expected_count
 
 
@@ -100,12 +100,12 @@ def test_batches_that_were_not_admitted_fill_the_window():
     window = fill_window(1)
     for key in range(1, WINDOW_COUNT + 1):
         window.record_arrival(Upload(key, 0, SIZE_BYTES, 1), 0.0)
-    window.record_link_state(False, 5.0)
+    window.record_link_state(0.0, 5.0)
     assert window.get_admission_time() == math.inf
 
 
 def test_admitted_batch_that_never_arrives_is_forgotten():
     window = fill_window(3)
     list(window.admit_uploads(UNLIMITED, 0.0))
-    window.record_link_state(True, MAX_ARRIVAL_S + 1)
+    window.record_link_state(0.02, MAX_ARRIVAL_S + 1)
     assert not window.uploads

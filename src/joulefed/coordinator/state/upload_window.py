@@ -38,7 +38,9 @@ MAX_CAUTIOUS_INCREASE = 0.25
 # Without a queue on the link, late commits leave room for this many. They may be late because of their fixed
 # cost, which fewer batches in each would only multiply.
 EFFICIENT_BATCH_COUNT = 256
-CONGESTION_FACTOR = 0.95  # Per measurement of the link.
+MAX_QUEUE_DELAY_S = 0.01  # Above it, the link is congested.
+CONGESTION_FACTOR = 0.97  # Per measurement of the link. A long queue shrinks the window further.
+DANGEROUS_QUEUE_S = 1.0  # Requests to etcd then time out.
 SLOW_BACKHAUL_S = 1.0
 CONGESTED_ARRIVAL_TIMEOUT_S = 20.0  # The gateway may be gone.
 MAX_ARRIVAL_S = 120.0  # Then the planner no longer expects the batch.
@@ -122,9 +124,9 @@ class UploadWindow:
         self.window_bytes = min(max(window_bytes, min_bytes), MAX_WINDOW_BYTES)
         self.remove_upload(upload.key)
 
-    def record_link_state(self, is_congested: bool, now_s: float) -> None:
-        """Record whether the link has had a queue ever since the last call."""
-        self._is_link_congested = is_congested
+    def record_link_state(self, queue_s: float, now_s: float) -> None:
+        """Record the shortest queue of the link since the last call."""
+        is_congested = self._is_link_congested = queue_s > MAX_QUEUE_DELAY_S
         timeout_s = CONGESTED_ARRIVAL_TIMEOUT_S if is_congested else SLOW_BACKHAUL_S
         waiting_bytes = 0
         for upload in list(self.uploads.values()):
@@ -135,7 +137,7 @@ class UploadWindow:
             elif upload.phase is UploadPhase.ADMITTED and now_s > upload.changed_at_s + timeout_s:
                 self._discount_upload(upload)
         if is_congested and 2 * self._counted_bytes >= self.window_bytes:
-            self.window_bytes *= CONGESTION_FACTOR
+            self.window_bytes *= CONGESTION_FACTOR * math.exp(-queue_s / DANGEROUS_QUEUE_S)
             self._overloaded_at_s = self._congested_at_s = now_s
         floor_bytes = min(MIN_BACKLOG_FRACTION * waiting_bytes, INITIAL_WINDOW_BYTES)
         self.window_bytes = max(self.window_bytes, floor_bytes)

@@ -39,7 +39,7 @@ from joulefed.coordinator.state.takeover import (
 )
 from joulefed.coordinator.worker.expiry import apply_floors
 from joulefed.coordinator.worker.leader import Leader
-from joulefed.coordinator.worker.owner import PartitionOwner
+from joulefed.coordinator.worker.owner import BACKLOG_CHECK_INTERVAL_S, PartitionOwner
 from joulefed.coordinator.worker.quality_monitor import QualityMonitor
 from joulefed.coordinator.worker.sums import SumsService
 from joulefed.coordinator.worker.views import RETRY_INTERVAL_S, MetadataUnavailableError, ViewTracker
@@ -256,12 +256,15 @@ class Worker:
     def _schedule_takeover(self) -> float:
         tracker, liveness, names = self.tracker, self.tracker.liveness, self.membership.owner_names
         slow_since_s = max(liveness.slow_changed_at_s, self._ready_since_s)
+        rebalancing_s = self._takeover.schedule_rebalancing(
+            tracker.view, names, liveness.round_changed_at_s, self._ready_since_s
+        )
+        if tracker.view.round.has_ended and self.has_fetch_backlog():  # The gateways would fetch again.
+            rebalancing_s = max(rebalancing_s, time.monotonic() + BACKLOG_CHECK_INTERVAL_S)
         return min(
             self._schedule_failover(),
             self._takeover.schedule_handover(tracker.view, names, slow_since_s),
-            self._takeover.schedule_rebalancing(
-                tracker.view, names, liveness.round_changed_at_s, self._ready_since_s
-            ),
+            rebalancing_s,
         )
 
     async def _follow_log(self) -> None:

@@ -23,6 +23,7 @@ POLL_INTERVAL_S = 0.001  # The resolution of the event loop's timers.
 MAX_BURST_S = 0.01  # What a late timer may make up for.
 MIN_RATE_LIMITED_COUNT = 32  # Of streams. The replies to fewer gateways overflow no queue for long.
 IDLE_PROBE_INTERVAL_S = 10.0
+MAX_UPLOAD_QUEUE_S = 0.4  # A longer queue is reported as this.
 # A delay between the replicas may have another cause, so the rate has a floor.
 MIN_BYTES_PER_S = 500e3
 MAX_BACKLOG_S = 60.0
@@ -110,7 +111,7 @@ class LinkPacer:
     async def measure_queue_delay(self) -> float:
         """Return the time for which a packet now waits for the link, in both directions; 0 if unknown."""
         self._uploads_until_s = time.monotonic() + IDLE_PROBE_INTERVAL_S  # Their queue is no base delay.
-        return await self._probe.measure_queue_delay() or 0.0
+        return await self._probe.measure_queue_delay(MAX_UPLOAD_QUEUE_S) or 0.0
 
     async def _measure_idle_link(self, list_peers: Callable[[], Sequence[Peer]]) -> None:
         while True:

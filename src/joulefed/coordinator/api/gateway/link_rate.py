@@ -83,10 +83,10 @@ class QueueProbe:
                 samples_s.append(round_trip_s)
                 self._base_samples_s[peer] = samples_s
 
-    async def measure_queue_delay(self) -> float | None:
+    async def measure_queue_delay(self, max_delay_s: float = PROBE_TIMEOUT_S) -> float | None:
         """Return the delay towards the first peer that answers, or None if none accepts connections."""
         bases_s = {peer: min(samples_s) for peer, samples_s in self._base_samples_s.items()}
-        timeout_s = max(bases_s.values(), default=0.0) + PROBE_TIMEOUT_S
+        timeout_s = max(bases_s.values(), default=0.0) + max_delay_s
         pending = {asyncio.create_task(self._time_handshake(peer)): peer for peer in bases_s}
         try:
             while pending:
@@ -94,7 +94,7 @@ class QueueProbe:
                     async with limit_wait(timeout_s, PROBE_TICK_COUNT):  # A busy event loop is no queue.
                         done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
                 except TimeoutError:
-                    return PROBE_TIMEOUT_S
+                    return max_delay_s
                 results = [(task.result(), bases_s[pending.pop(task)]) for task in done]
                 delays_s = [
                     round_trip_s - (1 + JITTER_FRACTION) * base_s

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from joulefed.coordinator.log.records import ROUND_KEY
 from joulefed.coordinator.state.batches import find_receipt
-from joulefed.coordinator.state.upload_window import Upload, UploadPhase, UploadWindow
+from joulefed.coordinator.state.upload_window import MAX_QUEUE_DELAY_S, Upload, UploadPhase, UploadWindow
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Admission, Batch, Reply, RequestUpload
@@ -18,10 +18,8 @@ from joulefed.runtime.tasks import gather_or_cancel
 from joulefed.runtime.timeouts import wait_for_event
 
 MAX_HOLD_S = 8.0  # Below the time for which a standby waits for the owner's reply.
-# The link is congested if each of this many probes in a row waits in its queue for longer than this.
-PROBE_COUNT = 5
+PROBE_COUNT = 5  # The least of their delays is the link's standing queue.
 PROBE_INTERVAL_S = 0.1
-MAX_QUEUE_DELAY_S = 0.01
 
 ReplyCallback = Callable[[Reply], None]
 
@@ -92,11 +90,12 @@ class UploadAdmission:
                 self._has_uploads.clear()
                 await self._has_uploads.wait()
             end_s = time.monotonic() + PROBE_COUNT * PROBE_INTERVAL_S
-            is_congested = True
+            queue_s = math.inf
             while (now_s := time.monotonic()) < end_s:
-                is_congested = is_congested and await measure_queue_delay() > MAX_QUEUE_DELAY_S
+                if queue_s > MAX_QUEUE_DELAY_S:
+                    queue_s = min(queue_s, await measure_queue_delay())
                 await asyncio.sleep(now_s + PROBE_INTERVAL_S - time.monotonic())
-            self._window.record_link_state(is_congested, now_s)
+            self._window.record_link_state(queue_s, now_s)
             if owner := self._worker.owner:
                 owner.partition.planner.pending_gateways = self._window.list_gateways()
             for key, held in list(self._held.items()):
