@@ -144,6 +144,12 @@ The argument and the model passed, and a reader who had written neither then los
 | A source lost its disk between the listing and the throttled copy. | The model listed and copied at one instant. |
 | After a restore, old workers stored new blobs, which their supervisors then set aside. | It considered what such a worker serves, not what it accepts. |
 | A split during a replacement left the new partitions on the replaced machine. No data was lost. | A split now waits for the moves. |
+| After a split beside a lost group, no partition expired its log. | Each waited for all splits, and now only for its descendants'. |
+
+## The upgrade
+
+Three replicas of 0.4.0 were upgraded and gained a group, with 0.4.0's own client as the gateway. It followed its partition to the new machines while connected.
+It was then stopped, the group was drained and switched off, and it found the voters 24 s after its start.
 
 ## etcd
 

@@ -55,7 +55,9 @@ class Profile(NamedTuple):
     round_end_probability: float = 1.0
     failure_probability: float = 0.0  # In each turn, of a stop and of a damaged disk.
     write_damage_probability: float = 0.0  # Of a disk right after a write.
-    report_damage_probability: float = 0.0  # Of a target's disk right after its report.
+    report_damage_probability: float = (
+        0.0  # Of a target's disk after its last report, as another falls silent.
+    )
     silence_duration: int = 0  # Of a source, from the step that starts the copy.
     copy_delay: int = 0  # Between a listing of the rounds and the reads.
     copy_damage_probability: float = 0.0  # Of a source's disk right after that listing.
@@ -67,7 +69,7 @@ PROFILES = [
     Profile(8, 8, 8, 8, 8, 0.15, 0.2, 0.1, 0.02, 0.1),
     Profile(write_delay=12, round_end_probability=0.02, write_damage_probability=0.1),
     Profile(write_delay=40),
-    Profile(swap_delay=6, listing_delay=16, timeout_probability=0.15, report_damage_probability=0.5),
+    Profile(write_delay=12, swap_delay=4, listing_delay=16, report_damage_probability=0.5),
     Profile(deletion_delay=40, watch_delay=20),
     Profile(
         write_delay=30,
@@ -291,9 +293,11 @@ class GroupModel:
             has_round_ended = self.random.random() < self.profile.round_end_probability
             following = self._choose_step(machines, has_round_ended)
             if following is not None:
-                for move in membership.moves[:1]:
-                    address = self.random.choice(membership.list_target_replicas(move))
-                    self._trigger_damage(address.name, self.profile.report_damage_probability)
+                for move in membership.moves[: len(membership.moves) - len(following.moves)]:
+                    if self.random.random() < self.profile.report_damage_probability:
+                        damaged, silent = self.random.sample(membership.list_target_replicas(move), 2)
+                        self._triggered_names.append(damaged.name)
+                        self.machines[silent.name].silent_turn_count = self.profile.listing_delay
                 yield from self._wait_turns(self.profile.swap_delay)
                 if expected == self._select_revisions(expected):
                     self.step_counts[_describe_step(membership, following)] += 1
