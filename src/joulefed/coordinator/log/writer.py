@@ -42,6 +42,8 @@ from joulefed.storage.replication import ReplicatedBlobStore
 # The head has a forecast, with which the leader and the other partitions plan. A commit swaps it before the
 # segment is applied, and peers take an old one for a stall, so the head is also rewritten without a commit.
 REFRESH_DELAY_S = 1.0  # After a commit, on the cluster clock. REFRESH_INTERVAL_S applies from then on.
+MIN_HEDGED_CHECKPOINT_BYTES = 2**22
+CHECKPOINT_HEDGE_DELAY_S = 5.0
 QUOTA_CHECK_INTERVAL_S = 1.0  # Between checkpoints, when only payloads expire.
 
 
@@ -187,7 +189,10 @@ class LogWriter:
         return (await gather_or_cancel(*writes))[-1]
 
     async def _write_blob(self, kind: BlobKind, round_id: int, value: Stored) -> BlobRef:
-        return await self._wait_for_write(self._blobs.write_to_majority(kind, round_id, encode_stored(value)))
+        data = encode_stored(value)
+        # Two copies at once would fill the link, and delay etcd.
+        hedge_delay_s = CHECKPOINT_HEDGE_DELAY_S if len(data) >= MIN_HEDGED_CHECKPOINT_BYTES else 0.0
+        return await self._wait_for_write(self._blobs.write_to_majority(kind, round_id, data, hedge_delay_s))
 
     async def _wait_for_write(self, operation: Coroutine[None, None, BlobRef]) -> BlobRef:
         """A slow write is not a stuck partition: a successor would wait for the same disks."""

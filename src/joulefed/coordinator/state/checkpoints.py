@@ -19,7 +19,11 @@ DECLARATION_ROUND_COUNT = 4  # Of one declaration by every sensor.
 MAX_IDLE_SEGMENT_COUNT = 2000
 CHECKPOINT_DELAY_S = 20.0  # The gateways fetch the new version first.
 ANNOUNCEMENT_MARGIN_S = 10.0  # No checkpoint starts later than this before an announcement.
-PARTITION_SPACING_S = 1.0  # Checkpoints of 170,000 sensors then take a fifth of a link of 1 Gbit/s.
+PARTITION_SPACING_BITS = 1e9  # Of the link's time. Checkpoints of 170,000 sensors then take a fifth of it.
+
+
+def compute_partition_spacing(view: View) -> float:
+    return PARTITION_SPACING_BITS / view.round.settings.link_bps
 
 
 def can_defer_checkpoint(partition: Partition) -> bool:
@@ -40,7 +44,8 @@ def schedule_idle_checkpoint(partition: Partition, view: View, exceeds_quota: bo
         return math.inf
     start_s = view.round.written_at_s + CHECKPOINT_DELAY_S
     end_s = view.round.next_open_at_s - ANNOUNCEMENT_LEAD_S - ANNOUNCEMENT_MARGIN_S
-    due_s = start_s + partition.index * min(PARTITION_SPACING_S, max(end_s - start_s, 0.0) / len(view.heads))
+    spacing_s = min(compute_partition_spacing(view), max(end_s - start_s, 0.0) / len(view.heads))
+    due_s = start_s + partition.index * spacing_s
     # Long after its time, something else holds up the opening.
     is_opening_near = end_s < max(due_s, now_s) < view.round.next_open_at_s + ANNOUNCEMENT_LEAD_S
     return math.inf if is_opening_near and not view.is_suspended else due_s

@@ -26,7 +26,7 @@ from joulefed.coordinator.log.summing import CheckedBatches, RoundSummer, are_ba
 from joulefed.coordinator.log.writer import LogWriter, ViewChangedError
 from joulefed.coordinator.state import scheduling
 from joulefed.coordinator.state.batches import BatchCheck, check_batches, needs_check
-from joulefed.coordinator.state.checkpoints import PARTITION_SPACING_S
+from joulefed.coordinator.state.checkpoints import compute_partition_spacing
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.scheduling import Action, CommitPacer, OwnerState, QueueLoad, Wait
 from joulefed.coordinator.state.segments import build_registration, propose_segment
@@ -230,7 +230,7 @@ class PartitionOwner:
             case Action.CHECKPOINT:
                 await self.log.commit_checkpoint(view)
             case Action.IDLE_CHECKPOINT if self.has_fetch_backlog():
-                delay_s = BACKLOG_CHECK_INTERVAL_S + self.partition.index * PARTITION_SPACING_S
+                delay_s = BACKLOG_CHECK_INTERVAL_S + self.partition.index * compute_partition_spacing(view)
                 self._checkpoint_allowed_at_s = time_s + delay_s
             case Action.IDLE_CHECKPOINT:
                 await self._try_checkpoint(view)

@@ -17,7 +17,7 @@ from joulefed.runtime.frames import FrameProtocol
 MAX_TURN_S = 0.005  # Of one iteration of the event loop.
 POLL_INTERVAL_S = 0.05  # While the owner's queue is full.
 MAX_WAITING_BYTES = 2**25
-MAX_WAIT_S = 10.0  # Below the time after which a gateway sends its sensors elsewhere.
+MAX_WAIT_S = 50.0  # A refusal would only repeat the bytes. After 60 s, a gateway gives its report up.
 
 
 class _WaitingReport(NamedTuple):
