@@ -15,7 +15,7 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.catalog import ModelUse
-from joulefed.planner.selection import allocation, demand
+from joulefed.planner.selection import allocation, demand, job_models
 from joulefed.protocol.models import ModelRole
 from joulefed.simulation.reporting.measures import MeasureRecorder
 from joulefed.simulation.virtual.runner import Simulation
@@ -97,7 +97,7 @@ def main() -> None:
     for variant in options.variants:
         fraction = 0.0 if variant == "mixed" else demand.MAX_WHOLE_FARM_FRACTION
         with (
-            patch.object(demand, "MAX_WHOLE_FARM_FRACTION", fraction),
+            patch.object(job_models, "MAX_WHOLE_FARM_FRACTION", fraction),
             patch.object(allocation, "MAX_WHOLE_FARM_FRACTION", fraction),
         ):
             print(json.dumps(measure_variant(scenario, variant, options.periods)), flush=True)

@@ -22,6 +22,7 @@ from joulefed.planner.ledger.repeats import find_conflicting_offers, repeat_jobs
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.next_quorum import add_returning_sensors, forecast_next_round
 from joulefed.planner.policies import quotas
+from joulefed.planner.selection import job_models
 from joulefed.planner.selection.admission import Admission
 from joulefed.planner.selection.fairness import choose_overdue_farms, choose_overdue_sensors
 from joulefed.planner.selection.options import Options
@@ -98,7 +99,7 @@ class Selector:
             _answer_check_ins(snapshot, admission, decisions)
         jobs = _label_jobs(state, admission.jobs, now_s)
         if snapshot.demand and len(jobs):
-            jobs = snapshot.demand.label_jobs(jobs)
+            jobs = job_models.assign_jobs(snapshot.demand, jobs)
         plan = Plan(jobs, decisions)
         snapshot.added_job_count += len(jobs)
         if len(jobs) and snapshot.terms:
@@ -249,7 +250,7 @@ def _answer_check_ins(snapshot: Snapshot, admission: Admission, decisions: Recor
     options = Options(state, balances._replace(is_bound=is_bound), now_s)
     reasons, poll_at_s = options.find_reasons(), np.full(len(jobless), np.inf)
     if snapshot.demand:
-        options = snapshot.demand.restrict_modes(options)
+        options = job_models.restrict_modes(snapshot.demand, options)
     # A sensor whose poll time the gateway has chosen gets its decision only then.
     asked_at_s = ledger.reports.poll_at_s[options.sensors].clip(state.opened_at_s)
     is_eligible = options.is_feasible & (asked_at_s < state.limit_at_s)
@@ -311,7 +312,7 @@ def _add_offers(snapshot: Snapshot, admission: Admission, plan: Plan, holders: I
     cancelled = np.append(cancelled, recalled)
     offers = _label_jobs(state, offers, now_s)
     if snapshot.demand and len(offers):
-        offers = snapshot.demand.label_offers(offers)
+        offers = job_models.assign_offers(snapshot.demand, offers)
     return plan._replace(offers=offers, cancelled=cancelled, terms=records)
 
 

@@ -2,7 +2,7 @@
 
 1. The target moves to when the model with the slowest eligible sensors has its updates too.
 2. Each model *chooses* its cheapest timely candidates, those with the fewest eligible sensors first.
-3. The chosen jobs are dealt out again, farm by farm, because a dense batch costs the same with one update as
+3. The chosen jobs are divided again, farm by farm, because a dense batch costs the same with one update as
    with thirty. A model takes the farms that have not trained it for longest. A farm that would supply much of
    a quorum is split among the models instead.
 
@@ -131,11 +131,8 @@ class Allocation:
         can_run = self._finish_at_s.min(axis=0) < np.inf
         spare_count = min(self._yields[0, rows].sum() - quota, self._yields[1] @ can_run - self._quotas.sum())
         rows = rows[(-self._finish_at_s[0, rows]).argsort()]
-        rows = rows[
-            : _count_prefix(
-                self._yields[0, rows], min(RESERVE_FRACTION * quota + math.sqrt(quota), spare_count)
-            )
-        ]
+        reserve_count = min(RESERVE_FRACTION * quota + math.sqrt(quota), spare_count)
+        rows = rows[: _count_prefix(self._yields[0, rows], reserve_count)]
         self._finish_at_s[0, rows] = np.inf
         self._finish_at_s[1, rows] = self._times.local_at_s[rows]
         self._prices[1, rows] = self._options.local_prices[rows]
@@ -181,7 +178,7 @@ class Allocation:
         """Record each sensor's model. Return the allowed jobs' finish times, and each farm's price limit."""
         state, demand, options = self._state, self._demand, self._options
         chosen, max_prices = self._choose_candidates(target)
-        indexes = self._deal_candidates(chosen)
+        indexes = self._distribute_candidates(chosen)
         farm_prices = np.zeros(state.ledger.farms.row_count + 1)  # The last is for undeclared gateways.
         for position in self._order:
             is_eligible = np.bincount(options.farms[self._is_eligible[position]], None, len(farm_prices)) > 0
@@ -242,7 +239,7 @@ class Allocation:
         allowances = self._demand.farm_limits.compute_allowances()[position]
         return np.asarray(rank_within_groups(farms, np.zeros(len(rows))) < allowances[farms])
 
-    def _deal_candidates(self, chosen: Indexes) -> Indexes:
+    def _distribute_candidates(self, chosen: Indexes) -> Indexes:
         """Return each candidate's model index. Every model keeps the expected updates that it has chosen."""
         state, models, farms = self._state, self._demand.models, self._options.farms
         is_chosen = chosen >= 0
@@ -278,14 +275,17 @@ class Allocation:
         for position in order:
             indexes[self._is_eligible[position] & (indexes == NO_MODEL)] = models[position].index
 
-        votes = np.bincount(
-            farms * (MAX_MODEL_COUNT + 1) + indexes + 1,
-            yields + 1e-6,
-            len(farm_counts) * (MAX_MODEL_COUNT + 1),
-        ).reshape(-1, MAX_MODEL_COUNT + 1)[:, 1:]
-        has_votes = votes.any(axis=1)
-        state.farms.model[has_votes] = np.where(is_split, SPLIT, votes.argmax(axis=1))[has_votes]
+        self._record_farm_models(indexes, yields, is_split)
         return indexes
+
+    def _record_farm_models(self, indexes: Indexes, yields: Floats, is_split: Mask) -> None:
+        """Give each farm that has an allocated candidate the model with most of its `yields`."""
+        rows = (indexes >= 0).nonzero()[0]
+        cells = self._options.farms[rows] * MAX_MODEL_COUNT + indexes[rows]
+        counts = np.bincount(cells, yields[rows] + 1e-6, len(is_split) * MAX_MODEL_COUNT)
+        counts = counts.reshape(-1, MAX_MODEL_COUNT)
+        farms = np.flatnonzero(counts.any(axis=1))
+        self._state.farms.model[farms] = np.where(is_split, SPLIT, counts.argmax(axis=1))[farms]
 
     def _rank_farms(self, index: int, farm_counts: Floats) -> Floats:
         """Return, by farm, the fraction of `farm_counts` that model `index` takes before that farm."""

@@ -1,4 +1,4 @@
-"""What each model of a round still needs, and the model of each new job (journal/several-models-plan.md).
+"""What each model of a round still needs (journal/several-models-plan.md).
 
 A sensor's offload costs it the same for every model. So one plan chooses the jobs of all models, for the sum
 of their quorums, and the counts here keep one model's surplus from hiding another's shortfall. A round that
@@ -7,31 +7,27 @@ trains one model has no `Demand`.
 
 import math
 from collections.abc import Sequence
-from itertools import compress, product
+from itertools import compress
 
 import numpy as np
 from msgspec.structs import replace
 
 from joulefed.planner import models as model_rules
-from joulefed.planner.arrays import hash_to_unit_interval
 from joulefed.planner.cohorts import find_scarce_models
 from joulefed.planner.estimates.history import DEFAULT_SUCCESS_RATE, update_rate
 from joulefed.planner.estimates.progress import Progress
-from joulefed.planner.estimates.round_state import NO_MODEL, SURPLUS, RoundState
+from joulefed.planner.estimates.round_state import RoundState
 from joulefed.planner.selection.candidates import Candidates
 from joulefed.planner.selection.farm_limits import FarmLimits
 from joulefed.planner.selection.options import Options
 from joulefed.planner.selection.supply import Supply
 from joulefed.planner.types import (
     Floats,
-    Indexes,
     Mask,
     ModelForecast,
     ModelQuota,
     PartitionForecast,
-    Records,
 )
-from joulefed.protocol.outcomes import Mode
 
 BACKOFF_ROUND_COUNT = 7  # A model whose jobs fail gets none in so many further rounds.
 MIN_PRIORITY_SCALE = 0.05
@@ -52,15 +48,16 @@ class Demand:
         now_s: float,
     ) -> None:
         """`candidates` must be priced for all due models. `job_counts` is as in `Supply`."""
-        self._state = state
+        self.state = state
         self.models = models = state.models
         state.called_bits = find_scarce_models(state.ledger, state.spec, len(peers) + 1)
         self.farm_limits = FarmLimits(state, progress, peers, now_s)
         supply = Supply(state, progress, candidates, job_counts, now_s)
-        self._own = _forecast_models(state, progress, supply, self.farm_limits, now_s)
+        self.own_forecasts = _forecast_models(state, progress, supply, self.farm_limits, now_s)
         partitions = model_rules.collect_forecasts(state.spec.round_id, len(models), peers)
         self._partition_count = 1 + len(partitions)
-        self.totals = [model_rules.sum_forecasts(parts) for parts in zip(self._own, *partitions, strict=True)]
+        parts_by_model = zip(self.own_forecasts, *partitions, strict=True)
+        self.totals = [model_rules.sum_forecasts(parts) for parts in parts_by_model]
         self.farm_limits.raise_limits(self.totals)
         self.failing_bits = sum(
             model.bit for model in compress(models, model_rules.find_failing_models(self.totals))
@@ -70,7 +67,7 @@ class Demand:
         quorums = np.array([model.quorum for model in models])
         is_served = is_pursued & (self._get_totals("accepted_count") < quorums)
         self.is_served: Mask = is_served if is_served.any() else is_pursued
-        self.served_bits = sum(model.bit for model in self._list_served())
+        self.served_bits = sum(model.bit for model in self.list_served())
 
         self.pursued_quorum = int(quorums @ is_pursued)
         expected_counts = self._get_totals("expected_count")
@@ -80,30 +77,22 @@ class Demand:
         # The updates that the round needs, with those that no quorum needs and that it gets anyway.
         counts = np.where(is_pursued, np.maximum(quorums, expected_counts - margins), expected_counts)
         self.quorum = float(counts.sum())
-        self._jobless_counts = (quorums - lossless_counts) * self.is_served
-        self.committed_counts = np.array([own.expected_count for own in self._own])
+        self.jobless_counts = (quorums - lossless_counts) * self.is_served
+        self.committed_counts = np.array([own.expected_count for own in self.own_forecasts])
         # The other partitions' expected updates by their targets.
         self.peer_counts = self._get_totals("committed_count") - self.committed_counts
-        self._added_counts = np.zeros(len(models))
+        self.added_counts = np.zeros(len(models))
         self._job_counts = np.array([np.count_nonzero(progress.models == model.index) for model in models])
         self.shares = self.compute_shares(None)
-        own_counts, total_counts = (
-            np.array(
-                [min(item.accepted_count + item.pending_count + item.possible_count, 1e9) for item in items]
-            )
-            for items in (self._own, self.totals)
-        )
-        self._initial_shares = own_counts / total_counts.clip(1)  # As if no job had been assigned.
-        self._initial_shares[total_counts == 1e9] = 1 / self._partition_count
         # The updates that this partition should add. A forecast replaces them with its own.
         self.quotas = self.shares * (quorums + margins - expected_counts).clip(0) * self.is_served
 
     def compute_preferences(self, options: Options) -> list[tuple[int, float]]:
         """Return the bit of each model that few sensors have labels for, and a priority scale for those."""
-        state = self._state
+        state = self.state
         gateway_bits = state.ledger.get_model_bits()[options.local_gateways]
         sensor_bits = gateway_bits & ~state.ledger.reports.excluded_model_bits[options.sensors]
-        served = self._list_served()
+        served = self.list_served()
         total_quorum = sum(model.quorum for model in served)
         preferences = []
         for model in served:
@@ -116,8 +105,11 @@ class Demand:
 
     def compute_shares(self, plan_share: float | None) -> Floats:
         """Return this partition's part of each model's further jobs, if it has `plan_share` of all jobs."""
-        own = np.array([(own.possible_count, self._own[-1].joint_count) for own in self._own])
-        totals = np.array([(total.possible_count, self.totals[-1].joint_count) for total in self.totals])
+        # Each row has a model's possible jobs, and those of all models together.
+        own, totals = (
+            np.array([(item.possible_count, items[-1].joint_count) for item in items])
+            for items in (self.own_forecasts, self.totals)
+        )
         if not np.isfinite(totals).all():
             return np.full(len(own), 1 / self._partition_count if plan_share is None else plan_share)
         peers = totals - own
@@ -129,14 +121,18 @@ class Demand:
 
     def list_job_quotas(self, factor: float) -> list[tuple[ModelQuota, int]]:
         """Return each served model's further jobs here for `factor` times its quorum, the scarcest first."""
-        quorums = np.array([model.quorum for model in self.models])
-        quotas = (
-            np.ceil(factor * quorums * self._initial_shares - 1e-9) - self._job_counts - self._added_counts
-        )
-        order = self._get_totals("possible_count").argsort(kind="stable")
-        return [
-            (self.models[position], int(quotas[position])) for position in order if self.is_served[position]
-        ]
+        quotas = []
+        for position in self._get_totals("possible_count").argsort(kind="stable").tolist():
+            own_count, total_count = (
+                item.accepted_count + item.pending_count + item.possible_count
+                for item in (self.own_forecasts[position], self.totals[position])
+            )
+            share = own_count / max(total_count, 1) if total_count < math.inf else 1 / self._partition_count
+            model = self.models[position]
+            job_count = int(self._job_counts[position] + self.added_counts[position])
+            if self.is_served[position]:
+                quotas.append((model, math.ceil(factor * model.quorum * share - 1e-9) - job_count))
+        return quotas
 
     def build_forecasts(self) -> tuple[ModelForecast, ...]:
         """Return this partition's forecasts, with the jobs that plans have added since."""
@@ -150,84 +146,23 @@ class Demand:
                 capped_count=max(own.capped_count - count, 0),
             )
             for own, count, committed_count in zip(
-                self._own, self._added_counts.tolist(), self.committed_counts.tolist(), strict=True
+                self.own_forecasts, self.added_counts.tolist(), self.committed_counts.tolist(), strict=True
             )
         )
 
     def count_complete_models(self, peers: Sequence[PartitionForecast]) -> int:
         """Return how many models have their quorums now, which may be later than this object's counts."""
-        state, ledger = self._state, self._state.ledger
+        state, ledger = self.state, self.state.ledger
         indexes = [model.index for model in self.models]
-        counts = np.bincount(ledger.jobs.model[ledger.find_accepted_sensors()], None, max(indexes) + 1)[
-            indexes
-        ]
+        accepted_models = ledger.jobs.model[ledger.find_accepted_sensors()]
+        counts = np.bincount(accepted_models, minlength=max(indexes) + 1)[indexes]
         for forecasts in model_rules.collect_forecasts(state.spec.round_id, len(indexes), peers):
             counts += [forecast.accepted_count for forecast in forecasts]
         return int(np.count_nonzero(counts >= [model.quorum for model in self.models]))
 
-    def restrict_modes(self, options: Options, *, excludes_surplus: bool = False) -> Options:
-        """Return `options` without the jobs that serve no model that lacks some, if any does.
-
-        A sensor that is allocated to a model that only offloads loses its local job too.
-        """
-        state = self._state
-        offload_bits = options.find_offload_bits()
-        bits = offload_bits | state.local_bits * (options.local_airtime_s < np.inf)
-        bits &= self.farm_limits.find_open_bits(options.sensors)
-        can_train = state.local_bits >> self.choose_models(options.sensors, bits) & 1 != 0
-        is_needed = state.sensors.model[options.sensors] != SURPLUS
-        is_needed = (is_needed | (not excludes_surplus)) & (bits != 0)
-        is_lacking = np.maximum(self.quotas, self.shares * self._jobless_counts) > self._added_counts
-        if lacking_bits := sum(model.bit for model in compress(self.models, is_lacking)):
-            is_needed &= bits & lacking_bits != 0
-        return options.restrict_options(is_needed[:, None], can_train & is_needed)
-
-    def choose_models(self, sensors: Indexes, bits: Indexes) -> Indexes:
-        """Return for each of `sensors` a model index among its `bits`: the allocated one, if possible."""
-        state = self._state
-        farms = state.ledger.sensors.farm[sensors]
-        indexes = state.sensors.model[sensors].astype(np.int64)
-        for fallback in (state.farms.model[farms], None):
-            rows = ((indexes < 0) | (bits >> indexes.clip(0) & 1 == 0)).nonzero()[0]
-            if not len(rows):
-                break
-            indexes[rows] = (
-                self._draw_models(sensors[rows], bits[rows]) if fallback is None else fallback[rows]
-            )
-        return indexes
-
-    def label_offers(self, offers: Records) -> Records:
-        """Set each offer's model. Return those that their farms' limits allow."""
-        return self._label_rows(offers, [np.full(len(self.models), np.inf)], np.zeros(len(self.models)))
-
-    def label_jobs(self, jobs: Records) -> Records:
-        """As `label_offers`. No model gets a spare job while another that could use it lacks one."""
-        limits = [self.shares * self._jobless_counts, self.quotas / DEFAULT_SUCCESS_RATE]
-        if not self._state.policy.has_forecast:  # Its jobs were chosen model by model.
-            limits.clear()
-        return self._label_rows(jobs, [*limits, np.full(len(self.models), np.inf)], self._added_counts)
-
-    def _label_rows(self, jobs: Records, stages: list[Floats], counts: Floats) -> Records:
-        """Raise `counts` to the limits of each of `stages` in turn: first with each job's allocated model."""
-        sensors = jobs["sensor"].copy()
-        bits = self._find_job_bits(jobs) & self.farm_limits.find_open_bits(sensors)
-        preferred = self.choose_models(sensors, bits)
-        is_free = bits != 0
-        order = (bits & (bits - 1) != 0).argsort(kind="stable")  # A job that can serve only one goes first.
-        for limits, may_move in product(stages, (False, True)):
-            for position, model in enumerate(self.models):
-                is_eligible = is_free & (bits & model.bit != 0) & (may_move | (preferred == model.index))
-                if len(rows := order[is_eligible[order]]):
-                    max_count = np.ceil(limits[position] - counts[position] - 1e-6)
-                    rows = rows[self.farm_limits.take_rooms(position, sensors[rows], max_count)]
-                    jobs["model"][rows] = model.index
-                    is_free[rows] = False
-                    counts[position] += len(rows)
-        return jobs.compress((bits != 0) & ~is_free)
-
     def learn_round(self) -> None:
         """Keep which models have failed, and which farms have trained each."""
-        state = self._state
+        state = self.state
         ledger, failures = state.ledger, state.statistics.failed_round_numbers
         for model in self.models:
             if model.bit & self.failing_bits and not _is_backed_off(state, model.model_id):
@@ -236,30 +171,7 @@ class Demand:
         cells = ledger.sensors.farm[sensors], ledger.jobs.model[sensors]
         state.history.farms.served_round_numbers[cells] = ledger.round_number
 
-    def _draw_models(self, sensors: Indexes, bits: Indexes) -> Indexes:
-        """Draw in proportion to the models' needs. In a large fleet, the sensors of a farm draw alike."""
-        state, table = self._state, self._state.ledger.gateways
-        farms = state.ledger.sensors.farm[sensors]
-        min_quorum = min(model.quorum for model in self._list_served())
-        is_whole = table.capacity.mean() <= MAX_WHOLE_FARM_FRACTION * min_quorum
-        indexes = np.array([model.index for model in self.models])
-        keys = (farms if is_whole else sensors)[:, None] * len(indexes) + np.arange(len(indexes))
-        possible_counts = np.array([own.possible_count for own in self._own]).clip(1, 1e9)
-        weights = (self.quotas + 1e-6) / possible_counts
-        scores = -np.log(hash_to_unit_interval(keys, state.salt + 8)) / weights
-        drawn: Indexes = indexes[np.where(bits[:, None] >> indexes & 1, scores, np.inf).argmin(axis=1)]
-        if is_whole:
-            is_new = state.farms.model[farms] == NO_MODEL
-            state.farms.model[farms[is_new]] = drawn[is_new]
-        return drawn
-
-    def _find_job_bits(self, jobs: Records) -> Indexes:
-        state, ledger = self._state, self._state.ledger
-        bits = ledger.get_model_bits()[jobs["gateway"]] & ~ledger.reports.excluded_model_bits[jobs["sensor"]]
-        bits = bits.astype(np.int64) & self.served_bits
-        return np.where(jobs["mode"] == Mode.LOCAL.value, state.local_bits, bits)
-
-    def _list_served(self) -> list[ModelQuota]:
+    def list_served(self) -> list[ModelQuota]:
         return list(compress(self.models, self.is_served))
 
     def _get_totals(self, name: str) -> Floats:

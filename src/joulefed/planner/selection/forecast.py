@@ -16,6 +16,7 @@ from joulefed.planner.arrays import find_row_minimums, rank_within_groups
 from joulefed.planner.estimates.history import DEFAULT_ATTENDANCE
 from joulefed.planner.selection.admission import Choice
 from joulefed.planner.selection.allocation import Allocation
+from joulefed.planner.selection.job_models import restrict_modes
 from joulefed.planner.selection.options import Options
 from joulefed.planner.selection.ranking import COUNT_TOLERANCE, FinishTimes, Ranking, compute_tolerance
 from joulefed.planner.selection.tally import Tally
@@ -145,7 +146,7 @@ class Forecast:
         target, scales = self.target, options.priority_scales
         options = self._exclude_blocking_jobs(options)
         if self.tally.demand:
-            options = self.tally.demand.restrict_modes(options, excludes_surplus=True)
+            options = restrict_modes(self.tally.demand, options, excludes_surplus=True)
         ranked = [
             self.ranking.estimate_finish_times(options, slot, ready_at_s, scales * column)
             for slot, column in enumerate(discounts.T)
