@@ -28,6 +28,7 @@ def test_default_time_scale_follows_the_load_per_core():
     hulda = load_scenario("hulda")
     assert sizing.choose_time_scale(hulda, 2) == 1 < sizing.choose_time_scale(hulda, 128)
     assert sizing.choose_time_scale(build_scenario(farm_sizes=[3], wake_window_s=0), 2) == 900 / 15
+    assert sizing.choose_time_scale(build_scenario(farm_sizes=[3], wake_window_s=0), 4, 12) == 900 / 45
 
 
 @pytest.mark.parametrize(

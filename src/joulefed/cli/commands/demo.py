@@ -66,7 +66,9 @@ def run_command(
         replica_count=replicas or _choose_replica_count(),
         partition_count=partitions or choose_partition_count(scenario.sensor_count, replicas or 3),
         process_count=sizing.choose_process_count(scenario, core_count) if processes is None else processes,
-        time_scale=sizing.choose_time_scale(scenario, core_count) if time_scale is None else time_scale,
+        time_scale=sizing.choose_time_scale(scenario, core_count, replicas or 3)
+        if time_scale is None
+        else time_scale,
         policy=scenario.build_round_settings(policy).policy,
         data_directory=data_directory,
         dashboard_port=dashboard_port,

@@ -14,6 +14,7 @@ from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
 from joulefed.dashboard.server import serve_dashboard
 from joulefed.deployment.local import LocalCluster
+from joulefed.deployment.placement import MIN_GROUPED_REPLICA_COUNT
 from joulefed.errors import translate_errors
 from joulefed.protocol.operator import RoundSummary
 from joulefed.protocol.outcomes import PolicyName
@@ -87,6 +88,7 @@ class _Demo:
                 partition_count=options.partition_count,
                 model=scenario.model,
                 start_paused=True,
+                worker_process_count=1 if options.replica_count >= MIN_GROUPED_REPLICA_COUNT else None,
                 time_scale=options.time_scale,
             )
         )

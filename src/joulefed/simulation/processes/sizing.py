@@ -29,11 +29,12 @@ def count_gateways(scenario: Scenario) -> int:
     return scenario.farm_count * scenario.fleet.gateways_per_farm
 
 
-def choose_time_scale(scenario: Scenario, core_count: int) -> float:
-    """Return the highest scale at which the wake storm fits the cores, and at least 1."""
+def choose_time_scale(scenario: Scenario, core_count: int, replica_count: int = 3) -> float:
+    """Return the highest scale at which the wake storm and the replicas fit the cores, and at least 1."""
     storm_s = max(scenario.fleet.wake_window_s, scenario.round.deadline_s / 20)
     cpu_limit = storm_s * core_count / (scenario.sensor_count * SENSOR_CPU_S)
-    return max(1, math.floor(min(cpu_limit, scenario.round.period_s / MIN_REAL_PERIOD_S, MAX_TIME_SCALE)))
+    period_s = MIN_REAL_PERIOD_S * max(1.0, replica_count / max(core_count, 3))
+    return max(1, math.floor(min(cpu_limit, scenario.round.period_s / period_s, MAX_TIME_SCALE)))
 
 
 def choose_process_count(scenario: Scenario, core_count: int) -> int:
