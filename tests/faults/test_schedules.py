@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from tests.faults.kinds import FAULT_KINDS
 from tests.faults.runner import run_schedule
 from tests.faults.schedules import (
+    GROUP_KINDS,
     QUICK_SETUP,
     SINGLE_UPDATE_SUMS_BYTES,
     Schedule,
@@ -14,6 +15,7 @@ from tests.faults.schedules import (
     add_cohorts,
     add_dense_batches,
     add_dithering,
+    create_group_schedule,
     create_schedule,
 )
 from tests.faults.triggers import Trigger
@@ -130,5 +132,9 @@ def test_promises_hold_and_rounds_resume(name, tmp_path):
 def test_200_seeds_cover_every_kind_of_fault_and_every_trigger():
     schedules = map(create_schedule, range(200))
     steps = [step for schedule in schedules for step in (*schedule.staging_steps, *schedule.steps)]
-    assert {step.kind for step in steps} == FAULT_KINDS.keys()
+    group_steps = [
+        step for seed in range(len(GROUP_KINDS)) for step in create_group_schedule(seed, None, 6).steps
+    ]
+    assert {step.kind for step in steps} == FAULT_KINDS.keys() - GROUP_KINDS
+    assert {step.kind for step in group_steps}.issuperset(GROUP_KINDS)
     assert {step.trigger for step in steps} == set(Trigger)

@@ -47,7 +47,7 @@ def is_awaited_by_growth(partition, view, sender):
 
 async def start_supervisor(config, peer_count=0):
     """Return a driver that has ended its catch-up, without child processes."""
-    driver = SqliteGateDriver(config, SimpleNamespace(copied_generation=0))
+    driver = SqliteGateDriver(config, SimpleNamespace(copied_generation=0, adopt_membership=Mock()))
     peers = (Member(ReplicaAddress(f"peer-{index}", "127.0.0.1", 1)) for index in range(peer_count))
     driver.adopt_membership(driver.membership.build_successor(members=(*driver.membership.members, *peers)))
     await driver._confirm_members()
