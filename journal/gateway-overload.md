@@ -36,7 +36,11 @@ Real processes, with the gateway on one core of a 32-core machine, and the senso
 | before | 1,324; 1,272; 2,430 | 106; 0; 0 | 114, abandoned | 20 to 33; 66 to 89 |
 | after | 1,062; 732; 1,099 | 1,002; 729; 1,004 | 91; 114, abandoned; 95 | 3 to 6; 12 to 16 |
 
-These are three rounds of one run each. In a published round, the jobs without an update are those still running at the quorum.
+Those are three rounds of one run each. Further runs of one round, on a busier machine, finished 2 of 1,287 jobs before the change, and 319 of 319 and 575 of 575 after it.
+Those rounds were abandoned, and a check-in's median wait after the change was 21 and 4 s. A third run of the old code printed no round, for an unknown cause.
+With its whole core, the gateway publishes after 15 s and 12 CPU-seconds, so 15% is about a fifth of what it uses.
+
+In a published round, the jobs without an update are those still running at the quorum.
 A run in which other processes left the gateway 9% of the core finished 63 of 79 jobs: its 16 offloads of 94 blocks each did not end, and check-ins waited 33 s.
 
 With only the queue and the postponement, at 9% of a core, 48 of 49 jobs finished, but fewer than half of the sensors were answered: a check-in cost too much. With the cheaper check-in, at about 10%,

@@ -66,7 +66,8 @@ a dense gateway makes 19 requests with a sibling, against 53 before and 18 witho
 
 Simulated `herding` (three gateways per farm, 96 rounds, three seeds): 11 requests per gateway instead of 138, 2.6 messages per sensor instead of 3.4, and the same delay.
 
-The promise checker passed `fault_schedules.py --kinds crash_offer_holder_with_sibling restart_offer_holders --seeds 5000 5002 5007`, with 439 hand-overs in farms with two gateways.
+The promise checker passed `fault_schedules.py --kinds crash_offer_holder_with_sibling restart_offer_holders --seeds 5000 5002 5007`, seed 5004 with `--dithered`, and seed 5010 with `--dithered --cohorts`:
+674 hand-overs in farms with two gateways.
 
 ## What it costs
 
