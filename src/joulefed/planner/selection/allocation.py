@@ -26,6 +26,8 @@ from joulefed.protocol.models import MAX_MODEL_COUNT
 
 # Models whose eligible sensors differ in number by less than this factor count as equally constrained.
 SUPPLY_STEP = 1.25
+# A round waits for its unluckiest model, and a wider margin is a small part of a large quorum.
+SIGMA_COUNT_PER_DECADE = 0.4
 RESERVE_FRACTION = 2 * PREDICTION_ERROR  # Of the quotas of the models that only offload.
 
 
@@ -98,9 +100,9 @@ class Allocation:
         demand = self._demand
         quorums = np.array([model.quorum for model in demand.models])
         missing_counts = (quorums - demand.peer_counts)[:, None] - self._committed_curves
-        sigma_counts = np.full(len(quorums), MARGIN_SIGMA_COUNT)
+        sigma_counts = MARGIN_SIGMA_COUNT + SIGMA_COUNT_PER_DECADE * np.log10(quorums)
         if is_energy_scarce:  # As in `Target`.
-            sigma_counts = np.minimum(sigma_counts, np.log10(quorums))
+            sigma_counts = np.minimum(MARGIN_SIGMA_COUNT, np.log10(quorums))
         margins = [
             compute_margin(counts[-1], variance, 1 - self._rate, sigma_count)
             for counts, variance, sigma_count in zip(
