@@ -87,7 +87,7 @@ The source deletes, which no change of members did. That makes two races, and on
 - A target machine has lost its disk, and is catching up from the source when the source deletes. It would take the empty listings for complete ones. But it has raised the epoch, so the step fails.
 
 The source must be read in full, too. **The copy asks every replica of the source, and the last step compares the source's epoch.** If that has changed since the copy began, a new generation repeats it.
-The exception is a replica that the operator replaces. While it is silent it counts as its group's damaged disk, so a corrupt file on a second one can lose a blob.
+The exception is a replica that the operator replaces, or names as lost. While it is silent it counts as its group's damaged disk, so a corrupt file on a second one can lose a blob.
 
 ### A group without its majority
 

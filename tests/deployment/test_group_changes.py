@@ -76,7 +76,8 @@ async def test_a_cluster_of_three_gains_a_group_replaces_a_lost_replica_and_drai
         )
         await publish_round(operator, gateway)
 
-        drained = await machines.run_command("group", "drain", "group-2")
+        machines.kill_replica("replica-6")
+        drained = await machines.run_command("group", "drain", "group-2", "--without=replica-6")
         assert drained["removed_replicas"] == ["replica-4", "replica-6", "replica-7"]
         for name in drained["removed_replicas"]:
             machines.kill_replica(name)

@@ -27,13 +27,13 @@ async def start_replicas(tmp_path, monkeypatch):
     monkeypatch.setattr("joulefed.runtime.retries.RETRY_INTERVAL_S", 0.01)
     authority = Authority.create(tmp_path / "authority")
 
-    async def start(cluster_ids, replaced_name=None):
+    async def start(cluster_ids, lost_name=None):
         addresses = tuple(
             ReplicaAddress(f"r{index}", HOST, port + 4 * index) for index in range(len(cluster_ids))
         )
         membership = Membership(generation=2, partition_count=1, members=tuple(map(Member, addresses[:3])))
         if addresses[3:]:
-            move = Move((0,), "target", True, replaced_name)
+            move = Move((0,), "target", True, lost_name)
             membership = replace(membership, groups=(Group("target", addresses[3:], ()),), moves=(move,))
         replicas = []
         for address, cluster_id in zip(addresses, cluster_ids, strict=True):
@@ -73,7 +73,7 @@ async def test_copy_waits_for_the_silent_source_with_the_only_intact_copy(start_
 
 
 async def test_copy_does_not_wait_for_the_replaced_source(start_replicas):
-    first, replaced, _, target = await start_replicas("1111", replaced_name="r1")
+    first, replaced, _, target = await start_replicas("1111", lost_name="r1")
     ref = store_blob([first, replaced], 1, b"acknowledged")
     replaced.is_failing = True
     await target.store.copy_for_new_list()

@@ -253,10 +253,10 @@ class GroupModel:
         for move in membership.moves[:1]:
             if move.is_copying and self.profile.silence_duration:
                 names = membership.select_partition(move.partitions[0]).owner_names
-                silent = self.machines[move.replaced_name or self.random.choice(names)]
+                silent = self.machines[move.lost_name or self.random.choice(names)]
                 silent.silent_turn_count = self.random.randint(0, self.profile.silence_duration)
                 # A replaced replica that is silent counts as damaged, so it leaves no room for corruption.
-                if not move.replaced_name and self.random.random() < self.profile.corruption_probability:
+                if not move.lost_name and self.random.random() < self.profile.corruption_probability:
                     self.corrupt_files(self.machines[self.random.choice(names)])
         self.check_blobs()
 

@@ -50,6 +50,12 @@ def test_a_repeated_command_changes_nothing_and_a_name_is_used_once():
     loads, name = [1] * membership.partition_count, membership.groups[1].replicas[2].name
     draining = moves.drain_group(membership, "group-2", loads)
     assert moves.drain_group(draining, "group-2", loads) is draining
+    assert name in draining.list_awaited_sources(partition := draining.moves[0].partitions[0])
+    draining = moves.drain_group(draining, "group-2", loads, lost_name=name)
+    assert draining.list_awaited_sources(partition) == membership.groups[1].replica_names - {name}
+    assert moves.drain_group(draining, "group-2", loads) is draining
+    with pytest.raises(InputError, match="lost_name='r0' is not one of"):
+        moves.drain_group(draining, "group-2", loads, lost_name="r0")
     replacing = moves.replace_replica(membership, name, NEW_REPLICAS[0])
     replaced = complete_moves(replacing)
     assert moves.replace_replica(replacing, name, NEW_REPLICAS[0]) is replacing

@@ -196,9 +196,12 @@ class OperatorClient(AsyncClosable):
         replicas = tuple(operator.NewReplica(*astuple(address)) for address in addresses)
         return await self.call_endpoint(endpoints.ADD_GROUP, operator.NewGroup(replicas))
 
-    async def drain_group(self, name: str, certificates: Iterable[tuple[str, str]] = ()) -> Membership:
+    async def drain_group(
+        self, name: str, certificates: Iterable[tuple[str, str]] = (), lost_name: str | None = None
+    ) -> Membership:
         """Begin to empty a group, in place of any other move. `certificates` has its names and serials."""
-        return await self.call_endpoint(endpoints.DRAIN_GROUP, operator.GroupDrain(name, tuple(certificates)))
+        drain = operator.GroupDrain(name, tuple(certificates), lost_name)
+        return await self.call_endpoint(endpoints.DRAIN_GROUP, drain)
 
     async def replace_replica(
         self, name: str, address: ReplicaAddress, certificates: Iterable[tuple[str, str]] = ()

@@ -43,12 +43,15 @@ async def replace_replica(
     return address.name
 
 
-async def drain_group(deployment: Deployment, client: OperatorClient, name: str) -> None:
+async def drain_group(
+    deployment: Deployment, client: OperatorClient, name: str, lost_name: str | None = None
+) -> None:
     """Queue the moves that empty the group `name`, unless an interrupted command has already emptied it."""
     await client.get_status(include_replicas=False)
     group = client.membership.get_group(name)
     if group is not None or deployment.specification.membership.get_group(name) is None:
-        await client.drain_group(name, _list_certificates(deployment, group.replica_names if group else ()))
+        certificates = _list_certificates(deployment, group.replica_names if group else ())
+        await client.drain_group(name, certificates, lost_name)
 
 
 async def follow_moves(

@@ -102,7 +102,7 @@ class Move(msgspec.Struct, frozen=True):
     partitions: tuple[int, ...]
     target: Name | None  # A group, or else the voters.
     is_copying: bool = False
-    replaced_name: Name | None = None  # The only replica of a source that need not answer.
+    lost_name: Name | None = None  # The only replica of a source that need not answer.
 
     @property
     def description(self) -> str:
@@ -198,7 +198,7 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
         """Return who must answer while `partition` is copied: a silent one may have the only intact copy."""
         move = self.find_move(partition)
         names = self.select_partition(partition).storage_lists[0]
-        return frozenset() if move is None else names - {move.replaced_name}
+        return frozenset() if move is None else names - {move.lost_name}
 
     def select_partition(self, partition: int) -> "Membership":
         """Return the list whose members are the replicas of `partition`, and which has no groups."""

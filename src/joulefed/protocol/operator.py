@@ -207,6 +207,7 @@ class NewGroup(Parameters, frozen=True):
 class GroupDrain(Parameters, frozen=True):
     name: Name
     certificates: ReplicaCertificates = ()
+    lost_name: Name | None = None  # A replica of the group that need not answer.
 
 
 class ReplicaReplacement(ReplicaChoice, frozen=True):

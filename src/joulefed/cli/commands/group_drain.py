@@ -16,6 +16,9 @@ from joulefed.errors import JoulefedError
 def run_command(
     name: Annotated[str, typer.Argument(help="A group that `joulefed status` lists.")],
     cluster_directory: ClusterOption,
+    lost_name: Annotated[
+        str | None, typer.Option("--without", metavar="REPLICA", help="Do not wait for this lost replica.")
+    ] = None,
     config_path: OperatorConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -24,7 +27,7 @@ def run_command(
     known_names = {address.name for address in deployment.specification.all_replicas}
 
     async def run_drain(client: OperatorClient) -> list[str]:
-        await drain_group(deployment, client, name)
+        await drain_group(deployment, client, name, lost_name)
         await follow_moves(deployment, client, print_progress)
         if client.membership.get_group(name) is not None:
             raise JoulefedError(f"a later command has ended the drain of {name}: repeat this one")

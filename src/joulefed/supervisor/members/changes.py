@@ -170,7 +170,7 @@ class MemberChanges:
         return moves.add_group(membership, addresses, self._list_loads(membership))
 
     async def _build_drain(self, membership: Membership, drain: GroupDrain) -> Membership:
-        following = moves.drain_group(membership, drain.name, self._list_loads(membership))
+        following = moves.drain_group(membership, drain.name, self._list_loads(membership), drain.lost_name)
         return _add_certificates(membership, following, drain.certificates)
 
     def _list_loads(self, membership: Membership) -> list[int]:

@@ -11,7 +11,7 @@ moves. Any voter then takes the next step with a swap, so they go on after an in
 Each step waits for the reports of *all* replicas of the target, and its swap compares the target's epoch from
 before those reports. So none of them is still deleting the partition after an earlier move, and none is
 catching up from a source that is about to delete it. The copy asks every replica of the source, except one
-that is being replaced, and is repeated if any of them has restarted meanwhile, perhaps with another disk.
+that the operator names, and is repeated if any of them has restarted meanwhile, perhaps with another disk.
 """
 
 import itertools
@@ -71,14 +71,19 @@ def add_group(
     return membership.build_successor(groups=(*membership.groups, group), moves=(move,))
 
 
-def drain_group(membership: Membership, name: str, loads: Sequence[float]) -> Membership:
+def drain_group(
+    membership: Membership, name: str, loads: Sequence[float], lost_name: str | None = None
+) -> Membership:
     """Return the list whose only moves empty the group `name`; `membership` itself if they are queued."""
     group = membership.get_group(name)
     if group is None:
         raise InputError(
             f"name={name!r} is not one of the groups {[item.name for item in membership.groups]}"
         )
-    queued = {partition for move in membership.moves for partition in move.partitions}
+    if lost_name not in (None, *group.replica_names):
+        raise InputError(f"lost_name={lost_name!r} is not one of {sorted(group.replica_names)}")
+    matching_moves = (move for move in membership.moves if lost_name in (None, move.lost_name))
+    queued = {partition for move in matching_moves for partition in move.partitions}
     if queued.issuperset(group.partitions) and all(move.target != name for move in membership.moves):
         return membership
     shares = _list_shares(membership)
@@ -92,7 +97,11 @@ def drain_group(membership: Membership, name: str, loads: Sequence[float]) -> Me
         )
         shares[target].append(partition)
         moved[target].append(partition)
-    moves = (Move(tuple(sorted(partitions)), target) for target, partitions in moved.items() if partitions)
+    moves = (
+        Move(tuple(sorted(partitions)), target, lost_name=lost_name)
+        for target, partitions in moved.items()
+        if partitions
+    )
     return membership.build_successor(moves=tuple(moves))
 
 
@@ -107,7 +116,7 @@ def replace_replica(membership: Membership, name: str, address: ReplicaAddress) 
         raise InputError(f"name={name!r} is not a replica of a group that has partitions")
     replicas = [address if item.name == name else item for item in source.replicas]
     group = _create_group(membership, replicas, new_replicas=[address])
-    move = Move(source.partitions, group.name, replaced_name=name)
+    move = Move(source.partitions, group.name, lost_name=name)
     return membership.build_successor(groups=(*membership.groups, group), moves=(move,))
 
 
