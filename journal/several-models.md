@@ -57,6 +57,15 @@ and applies the budget rules to all jobs together. Of the first 8 seeds, 4 faile
 | 3, 4, 5 | One farm supplied 11 updates for a model's quorum of 20, and 7 for one of 10. The limit on a farm's weight follows its share of the updates, so it could have steered that model | The planner limits a farm's share of each model's quorum. The checker's rule is now per model, and reports the old histories of seeds 4 and 5 |
 | 6 | A repeated decision named a local job of an added model, after the offload's batch had overtaken its hand-over | An update of an added model marks the job as an offload |
 
+After those fixes, 22 of 25 schedules passed on three cores: 18 plain ones, three of restores, and one with cohorts and dithering. The other three were defects of the tests:
+
+| seeds | finding | fix |
+| --- | --- | --- |
+| 4 | A probe sent a batch of `default` for a job of another model, and the checker called the refusal false | Probes use only jobs of `default`. The seed then passed |
+| 4, 22 with cohorts | The rule on shares forbade one update for a quorum of 1 or 2 | It allows one job, as the planner does. Both recorded histories then kept it |
+
+No check noticed that a split copied a partition's counts by model into each new head, which only `status` showed. The last 12 schedules ran 48 additions, 59 promotions, 13 demotions and 59 retirements.
+
 The history cannot express a model that a restore loses, so schedules with a restore keep two fixed models. Losing a model and adding it again was tried once, with two real gateways: its forecast number rose, and the audit passed.
 
 ## Not done
