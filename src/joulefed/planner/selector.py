@@ -169,6 +169,8 @@ class Selector:
         if not (state and ledger.spec):
             return
         tally, settings, self._snapshot = Tally(state, self._peers, now_s), state.spec.settings, None
+        if state.failing_bits:  # The tally may have found that only after it had measured the success rates.
+            tally = Tally(state, self._peers, now_s)
         is_probe_due = not tally.farm_job_counts.any() and ledger.round_number % PROBE_ROUND_COUNT == 0
         statistics.success_rate = 1.0 if is_probe_due else tally.success_rate
         # Energy is short once more sensors lack it than the round left to spare.

@@ -202,6 +202,9 @@ def _forecast_models(
         accepted_count = int(np.count_nonzero(progress.is_accepted & is_own))
         expected_count = accepted_count + float(progress.success_rates @ is_own)
         success_rate = update_rate(prior_rate, progress.is_accepted[is_trial & is_own])
+        # Losses are known before the held updates, so they bound the rate even if all other jobs succeed.
+        is_not_lost = (progress.is_running | progress.is_accepted)[is_own]
+        success_rate = min(success_rate, update_rate(1.0, is_not_lost))
         forecast = ModelForecast(
             accepted_count=accepted_count,
             pending_count=int(np.count_nonzero(is_pending & is_own)),
