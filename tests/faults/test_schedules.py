@@ -31,7 +31,10 @@ SCHEDULES = {
             Step("kill_replica", Trigger.RECORD_WRITTEN, 0.5),
         ],
     ),
-    "slow_link": (QUICK_SETUP, [Step("slow_down_link", Trigger.UPLOAD_PEAK)]),
+    "slow_replicas": (
+        QUICK_SETUP,
+        [Step("slow_down_link", Trigger.UPLOAD_PEAK), Step("throttle_replica", Trigger.WAKE_STORM)],
+    ),
     "power_loss_and_old_disk": (
         replace(QUICK_SETUP, partition_count=1, max_inline_sums_bytes=SINGLE_UPDATE_SUMS_BYTES),
         [

@@ -47,7 +47,7 @@ async def slow_down_link(fault: Fault) -> None:
                 return getattr(flow, end) == name and flow.sender != flow.receiver
 
             stack.enter_context(fault.harness.network.apply_rule(Rule(matches, 0.0, bytes_per_s=bytes_per_s)))
-        await _require_handover(fault)
+        await _require_handover(fault, may_be_cut_off=True)
 
 
 async def drop_large_packets(fault: Fault) -> None:
@@ -57,7 +57,7 @@ async def drop_large_packets(fault: Fault) -> None:
     name = fault.target.name
     rule = Rule(lambda flow: flow.sender != flow.receiver == name, min_size_bytes=min_size_bytes)
     with fault.harness.network.apply_rule(rule):
-        await _require_handover(fault)
+        await _require_handover(fault, may_be_cut_off=True)
 
 
 async def slow_down_disk_of_owner(fault: Fault) -> None:
@@ -68,13 +68,14 @@ async def slow_down_disk_of_owner(fault: Fault) -> None:
         fault.target.control.fsync_delay_s = 0.0
 
 
-async def _require_handover(fault: Fault) -> None:
+async def _require_handover(fault: Fault, may_be_cut_off: bool = False) -> None:
     """A link can be so slow that no request crosses it. The status then shows the replica as not ready."""
     name = fault.target.name
     while fault.is_alone:
         status = await _read_status(fault)
         is_named = any(replica.name == name for replica in status.slow_replicas)
-        if name not in status.owners and (is_named or not await fault.harness.are_replicas_ready(name)):
+        is_cut_off = may_be_cut_off and not is_named and not await fault.harness.are_replicas_ready(name)
+        if name not in status.owners and (is_named or is_cut_off):
             fault.harness.log_event(f"{name} owns nothing; slow_replicas={status.slow_replicas}")
             fault.harness.counts["handovers"] += 1
             break

@@ -52,7 +52,7 @@ class _LatencyMeter(Meter):
             )
             latencies_s.append(latency_s)
             await interval
-        return min(self.sufficient_latency_s / statistics.median_low(latencies_s), 1.0)
+        return min(self.sufficient_latency_s / statistics.median_high(latencies_s), 1.0)
 
 
 class DiskMeter(_LatencyMeter):

@@ -4,7 +4,7 @@ A delay alone proves nothing: the replica may be overloaded, and its standby wou
 delay only starts a test, which measures the *speed* of one resource: what the resource delivers to the test
 and to the replica's own load together, as a fraction of a rate that is sufficient. A busy machine therefore
 has full speed. The other replicas run the same test at the same time, and a replica is slow only if a
-majority of all is far faster. So at most a minority is slow, and none if all are equally affected.
+majority of all is far faster. So none is slow if all are equally affected.
 
 A slow replica has little load, so its delays show nothing. It repeats the tests until it is nearly as fast as
 the others, several times in a row. journal/slow-replicas.md has the measurements.
