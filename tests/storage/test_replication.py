@@ -401,6 +401,23 @@ async def test_catch_up_is_throttled_while_a_peer_runs_a_round(replicas, monkeyp
     assert not all(map(replicas[0].has_blob, refs))
 
 
+async def test_latency_of_small_blobs_does_not_throttle_a_catch_up(replicas, monkeypatch):
+    read_with_hedging = repair.read_with_hedging
+
+    async def read_after_delay(peers, ref):
+        await asyncio.sleep(0.05)
+        return await read_with_hedging(peers, ref)
+
+    monkeypatch.setattr(repair, "read_with_hedging", read_after_delay)
+    monkeypatch.setattr(repair, "THROTTLED_TIME_FRACTION", 1e-4)  # The delay would count as 1,000 s.
+    monkeypatch.setattr(repair, "MAX_THROTTLING_DELAY_S", 3600.0)
+    refs = [store_blob(replicas[1:], 1, bytes([index])) for index in range(3)]
+    replicas[1].store._local.is_round_active = lambda: True
+    async with asyncio.timeout(30):
+        await replicas[0].store.catch_up(False)
+    assert all(map(replicas[0].has_blob, refs))
+
+
 @pytest.mark.parametrize("path", ["blobs", "blobs/0", "blobs/0/1"])
 async def test_unlistable_directory_holds_up_no_catch_up_and_is_rebuilt(replicas, path):
     ref = BlobRef(0, BlobKind.SEGMENT, 1, compute_digest(b"segment"))

@@ -21,7 +21,7 @@ from joulefed.storage.blobs import BlobNotFoundError, BlobPermissionError, parse
 from joulefed.storage.hedging import read_with_hedging
 from joulefed.storage.local_replica import LocalReplica
 from joulefed.storage.peer_api import MAX_ROUNDS_PER_LISTING, RoundListing
-from joulefed.storage.peer_replica import PeerReplica, PeerSet
+from joulefed.storage.peer_replica import MIN_TRANSFER_BYTES_PER_S, PeerReplica, PeerSet
 from joulefed.storage.refs import BlobRef
 
 LIVE_ROUND_COUNT = 2
@@ -291,7 +291,7 @@ class Repairer:
             await self._local.measure_round(round_id)  # A file that was lost has been counted before.
 
     async def _copy_blob(self, peers: Sequence[PeerReplica], ref: BlobRef) -> float:
-        """Return the time for which the copy used the link."""
+        """Return the time for which the copy used the link. A small blob's read is mostly latency."""
         if not self._local.is_retained(ref):
             return 0.0
         final_errors: tuple[type[UnavailableError], ...] = (BlobNotFoundError, *self._skipped_errors)
@@ -305,4 +305,4 @@ class Repairer:
             return 0.0
         read_s = time.monotonic() - started_at_s
         await self._local.write_blob(ref, data)
-        return read_s
+        return min(read_s, len(data) / MIN_TRANSFER_BYTES_PER_S)
