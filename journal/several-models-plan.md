@@ -34,7 +34,7 @@ Every model trained on every farm. A round that alternates is shorter because it
 | a tenth of Hulda with quorums of 1,000 and 3 × 165, which need 92% of the slots, 5 rounds | Every model published, after 186 s (median). One model with the sum takes 152 s. |
 | Hulda's four on real replicas and the generator, rounds 1 to 4 | 54.1, 49.4, 50.1 and 50.7 s, with a clean audit. A gateway's period took 175 kB in the first round and 114 to 118 kB then: 0.33 GB in 30 days. The generator sends no validation results, and counts no acknowledgements or keepalives. Real gateways in a fleet so small that each serves all four [take 0.48 to 0.52 GB](several-models-on-a-gateway.md#backhaul-with-four-models). |
 
-With one model, the 16 built-in scenarios that have one gateway per farm give the same figures as before, to three digits (24 rounds, one seed). `planning_cost.py` gave 10.6, 10.2 and 10.6 µs
+With one model, 16 built-in scenarios (all but `herding` and `solar`) give the same figures as before, to three digits (24 rounds, one seed). `planning_cost.py` gave 10.6, 10.2 and 10.6 µs
 per sensor and round, against 10.4, 10.0 and 9.3 before, on a busy machine and with other changes to the planner. With four models, the planner took 1.8 times the CPU of one model with their sum.
 
 ## What failed
