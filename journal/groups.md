@@ -146,6 +146,18 @@ The argument and the model passed, and a reader who had written neither then los
 | A split during a replacement left the new partitions on the replaced machine. No data was lost. | A split now waits for the moves. |
 | After a split beside a lost group, no partition expired its log. | Each waited for all splits, and now only for its descendants'. |
 
+## Fault schedules
+
+`fault_schedules.py --replicas 6` on two cores, where one schedule takes 2 to 7 minutes. This is a first sample, and each seed ran once on the code of its hour.
+
+| run | result |
+| --- | --- |
+| seeds 0, 1, 2, 4 and 5: a lost zone, a lost group, an old disk, a drain and a replacement, each before three other faults | passed |
+| seed 3, `--kinds add_group` | passed. Before repair stopped counting a small blob's latency as link time, the copy timed out |
+| seed 11, `--kinds lose_group`, which loses all three | passed, with one round abandoned as `updates_unavailable` |
+| the same with `publish_without_lost_group` | `saved.wrong_version`. Seeds 1 and 7 miss it; seed 7 leaves a survivor that has the log |
+| seed 4, `--kinds drain_group`, with `skip_copying_for_new_members` | `saved.no_majority_after_change` |
+
 ## The upgrade
 
 Three replicas of 0.4.0 were upgraded and gained a group, with 0.4.0's own client as the gateway. It followed its partition to the new machines while connected.
