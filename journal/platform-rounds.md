@@ -68,6 +68,8 @@ The last row changes the machines too, so that change has no measured gain of it
   In the final run such takeovers still took 3 to 7 s, and the links were 35 to 43% used.
 - **A pacer that follows the delay collapses on a virtual network's jitter:** 25 to 45% of the link.
 
+[Reconnection storms](reconnection-storms.md) has the later work on these handshakes.
+
 ## Misses
 
 - **`dense_million`'s first round takes about 65 s,** against 52 s at a twentieth of the size. It has no offers, so every job waits for a reply. We first blamed the CPU:
