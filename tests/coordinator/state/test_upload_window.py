@@ -69,16 +69,17 @@ def test_window_grows_to_its_limit_with_prompt_commits_and_shrinks_with_late_one
     assert window.window_bytes == pytest.approx((1 - MAX_DECREASE) * MAX_WINDOW_BYTES)
 
 
-@pytest.mark.parametrize("is_congested", [False, True])
-def test_late_commits_leave_room_for_full_segments_unless_the_link_has_a_queue(is_congested):
+@pytest.mark.parametrize(("delayed_count", "is_link_full"), [(0, False), (1, False), (4, True), (10, True)])
+def test_late_commits_leave_room_for_full_segments_unless_the_link_is_full(delayed_count, is_link_full):
     window = UploadWindow()
     for now_s in range(0, 150, 5):
         for key in range(500):
             window.add_waiting(Upload(key, key, SIZE_BYTES, 1))
         uploads = list(window.admit_uploads(UNLIMITED, now_s))
-        window.record_link_state(0.02 * is_congested, now_s)
+        for index in range(10):
+            window.record_link_state(0.02 * (index < delayed_count), now_s + index / 2)
         commit_uploads(window, uploads, now_s, 5.0)
-    assert len(uploads) < WINDOW_COUNT / 2 if is_congested else len(uploads) > 3 * WINDOW_COUNT
+    assert len(uploads) < WINDOW_COUNT / 2 if is_link_full else len(uploads) > 3 * WINDOW_COUNT
 
 
 def test_unused_window_does_not_grow():

@@ -39,6 +39,9 @@ MAX_CAUTIOUS_INCREASE = 0.25
 # cost, which fewer batches in each would only multiply.
 EFFICIENT_BATCH_COUNT = 256
 MAX_QUEUE_DELAY_S = 0.01  # Above it, the link is congested.
+# A machine that is short of CPU delays a few probes, and a full link delays more than this fraction.
+FULL_LINK_FRACTION = 0.25
+MEASUREMENT_WEIGHT = 0.05  # Of each measurement in that fraction.
 CONGESTION_FACTOR = 0.97  # Per measurement of the link. A long queue shrinks the window further.
 DANGEROUS_QUEUE_S = 1.0  # Requests to etcd then time out.
 SLOW_BACKHAUL_S = 1.0
@@ -74,7 +77,7 @@ class UploadWindow:
         self._next_admission_s = -math.inf
         self._is_link_congested = False
         self._overloaded_at_s = -math.inf
-        self._congested_at_s = -math.inf
+        self._congested_fraction = 0.0
 
     def add_waiting(self, upload: Upload) -> None:
         """Replace any earlier attempt.
@@ -116,9 +119,10 @@ class UploadWindow:
         if change < 0:
             self._overloaded_at_s = now_s
         min_bytes: float = upload.size_bytes
-        if now_s > self._congested_at_s + RECENT_OVERLOAD_S:
+        if self._congested_fraction < FULL_LINK_FRACTION:
             efficient_bytes = min(EFFICIENT_BATCH_COUNT * upload.size_bytes, MAX_WINDOW_BYTES // 2)
-            growth_bytes = is_used * MAX_CAUTIOUS_INCREASE * upload.size_bytes
+            growth = MAX_INCREASE * (1 - self._congested_fraction / FULL_LINK_FRACTION)
+            growth_bytes = (is_used and not self._is_link_congested) * growth * upload.size_bytes
             min_bytes = max(min(efficient_bytes, self.window_bytes + growth_bytes), min_bytes)
         window_bytes = self.window_bytes + change * upload.size_bytes
         self.window_bytes = min(max(window_bytes, min_bytes), MAX_WINDOW_BYTES)
@@ -127,6 +131,7 @@ class UploadWindow:
     def record_link_state(self, queue_s: float, now_s: float) -> None:
         """Record the shortest queue of the link since the last call."""
         is_congested = self._is_link_congested = queue_s > MAX_QUEUE_DELAY_S
+        self._congested_fraction += MEASUREMENT_WEIGHT * (is_congested - self._congested_fraction)
         timeout_s = CONGESTED_ARRIVAL_TIMEOUT_S if is_congested else SLOW_BACKHAUL_S
         waiting_bytes = 0
         for upload in list(self.uploads.values()):
@@ -138,7 +143,7 @@ class UploadWindow:
                 self._discount_upload(upload)
         if is_congested and 2 * self._counted_bytes >= self.window_bytes:
             self.window_bytes *= CONGESTION_FACTOR * math.exp(-queue_s / DANGEROUS_QUEUE_S)
-            self._overloaded_at_s = self._congested_at_s = now_s
+            self._overloaded_at_s = now_s
         floor_bytes = min(MIN_BACKLOG_FRACTION * waiting_bytes, INITIAL_WINDOW_BYTES)
         self.window_bytes = max(self.window_bytes, floor_bytes)
 
