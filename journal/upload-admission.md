@@ -68,3 +68,24 @@ The dense fleet collapsed at a fifth of its cores: no round, and 28 changes of o
 
 Our window then caused a second collapse. Commits were late because of their fixed cost, the plan above all. The window shrank until each carried 20 batches instead of 128, the round dragged on, and the planner added jobs.
 Late commits now leave room for 256 batches unless the link has a queue. A gateway also pipelined two batches of 64.5 kB under a limit of 64 KiB; its later updates now wait, and share one.
+
+At a quarter of the cores, two rounds then took 179 and 398 s, with 244 and 511 CPU-seconds. Reports starved behind the batches and were refused after 10 s, so gateways repeated 23 and 113 kB each. They now wait for up to 50 s.
+
+On 12 machines, windows still stayed at 2.5 MB with 1,100 batches waiting and the link 9% used. A machine that is short of CPU delays 5 to 9% of the link's measurements, and each one suspended the room for 256 batches for 10 s.
+A full link delays 37 to 39%, so the rule now uses that fraction. A test reproduces the fault. Three machines with a kill did not (80 s before, 78 s after), so the gain is not measured. *link* was unchanged: 282 and 283 s.
+
+## Results
+
+| workload | rounds, s | takeovers | batches per gateway | repeated bytes |
+| --- | --- | --- | --- | --- |
+| *link* | 273, 221, 210 | 0 | 0.9 to 1.2 | not counted |
+| *link* | 313, 223, 218 | 3, from checkpoints, which now go to one peer first | 0.9 to 1.4 | under 0.01% |
+| *link*, with that change | 282, 230, 236 | 0 | 0.9 to 1.3 | under 0.01% |
+| *link*, with `link_bps` at twice the link | 262, 286, 294 | 4, each a minute after a publication | 1.3 to 1.4 | 0.2% |
+| *cores* at 30%, after a healthy round of 54 s and 172 CPU-seconds | 101, 160 | 0 | 1.4, 1.7 | 0.01%, 1.1% |
+
+TCP retransmitted 0.6 to 1.6% of the segments on *link*. In the first round of *cores*, the largest replica had 1.6 GB.
+
+- **The cores' first round meets the goal of 90% of the best throughput:** 172 CPU-seconds on 1.8 cores need 96 s. **The second reaches 60%.** It took 231 CPU-seconds, for more batches, and 14 s from the quorum to the publication.
+- **The link misses it.** While requests waited, each replica acknowledged about 30 Mbit/s of a possible 42, or 72%. Forty reports per gateway and their segments share the link,
+  and their bursts look like a queue, so the window shrinks: the incoming links were about 60% used over the whole round. Other gains and thresholds of the window did not raise that.
