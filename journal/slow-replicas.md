@@ -40,6 +40,8 @@ The cut and the restarts needed no change: the ordinary failover replaces a repl
 A throttle is found 0.8 to 2.4 s after it begins, and the partitions move about a second later or sooner. A slow link shows only under load, so it took 2 to 12 s. In the runs of this table, every verdict was the injected fault,
 and no round without a fault had a takeover.
 
+With all three replicas at 20% of their CPU and 60,000 dense sensors, 24 comparisons marked none, and no owner changed (one round of 57.5 s). Nor did one in two rounds of `distant_replicas.py`.
+
 **`platform` misses the goal of 1.15.** Its round is short, so a stall of 3 s delays the publication, and two links need 1.5 times as long for the version: that alone is 1.12.
 With a seventh of the fleet and an early version of the rules, a throttle 5 s after the opening gave 27.9 s against 21.5. At full size on separate machines it gave 33.0 against 23.6, where a kill gives 32.6.
 Letting a replica that lacks only CPU go on sending versions could recover part of that. It was not tried.
