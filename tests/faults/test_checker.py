@@ -109,6 +109,10 @@ def abandon_round_with_idle_sensors(history):
 
 
 def exceed_share_beside_idle_sensors(history, third_connected_at_s=0.0):
+    """The farm has two updates, since every farm may have one."""
+    add_check_in(history, 1, JOB, sensor_id="second")
+    history.exchanges[-1].sent_at_s = history.exchanges[1].sent_at_s
+    add_acceptance(history, sequence=2, members=[messages.Member("second", 2.0)])
     connection = (
         messages.Connect(history.layout),
         messages.Connected(1, create_status(0, RoundPhase.PUBLISHED)),

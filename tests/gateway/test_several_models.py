@@ -295,10 +295,11 @@ async def test_results_of_all_models_share_their_declarations(farm, set_models, 
     await wait_until(lambda: find_declaration(farm, 1).validation and find_declaration(farm, 3).validation)
     farm.coordinator.update_status(phase=RoundPhase.PUBLISHED)
     await wait_until(lambda: gateway._service.rounds.get_idle_time())
+    declarer = gateway._service.declarer
+    await wait_until(lambda: declarer._timer is None and not declarer._is_due.is_set())
     for runner in gateway.models.added.values():
         runner.declared.set_validation(Validation(7))
-        for _ in range(20):  # A declaration that was due would leave meanwhile.
-            await asyncio.sleep(0)
+        assert not declarer._is_due.is_set()
     await wait_until(lambda: find_declaration(farm, 3).validation == Validation(7))
     counts = [
         sum(item.validation == Validation(7) for item in request.models)
