@@ -295,10 +295,13 @@ async def test_results_of_all_models_share_their_declarations(farm, set_models, 
     await wait_until(lambda: find_declaration(farm, 1).validation and find_declaration(farm, 3).validation)
     farm.coordinator.update_status(phase=RoundPhase.PUBLISHED)
     await wait_until(lambda: gateway._service.rounds.get_idle_time())
+    models = [runner.declared for runner in gateway.models.added.values()]
+    for model in models:  # The gateway's own scoring would replace the test's results.
+        monkeypatch.setattr(model, "set_validation", lambda _: None)
     declarer = gateway._service.declarer
     await wait_until(lambda: declarer._timer is None and not declarer._is_due.is_set())
-    for runner in gateway.models.added.values():
-        runner.declared.set_validation(Validation(7))
+    for model in models:
+        type(model).set_validation(model, Validation(7))
         assert not declarer._is_due.is_set()
     await wait_until(lambda: find_declaration(farm, 3).validation == Validation(7))
     counts = [
