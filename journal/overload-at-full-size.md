@@ -34,7 +34,9 @@ Every row is one run, and the source changed between runs. Delays are in seconds
   Batches that waited at the slow owner stayed unanswered until the hand-over, the planner replaced their jobs, and gateways sent 4,700 to 6,100 batches instead of 3,700.
 - **The last power cut** came in the seventh round of its run, and the one of 51.9 s in the third, on the same source. The replicas answered 1.06 million check-ins instead of 263,000,
   took 629 CPU-seconds instead of 334, and grew to 4.1 GB. Half of the batches were acknowledged after 41 s, and the last after 90. The cause is not isolated.
-- **The last source took 136 CPU-seconds** for a healthy second round, and the earlier ones 107 and 115. No run separates the source, which had gained models, groups and speed tests, from the machines.
+- **The last source took 136 CPU-seconds** for a healthy second round, and the earlier ones 107 and 115. The machines explain most of that, as far as a smaller fleet shows.
+  On one machine, side by side with two seeds, a fifth of `dense_million` took 6% more CPU than before admission, models, groups and speed tests were added. Its later rounds took the same 47 to 49 s,
+  but its first took 54.9 and 55.6 s instead of 52.1 and 53.3. Which change did that is not isolated.
 - **The first copy** shrank to 84% when it was compressed, so the links need 187 s instead of 224. They were 76% used until 99% of the gateways held it.
 - **Four models** took 0.7, 0.6, 2.8 and, after the kill, 4.1 s from the sum of their quorums to the publication. Twice as many gateways sent a batch as with one model.
 
