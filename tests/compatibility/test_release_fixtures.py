@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict
 
 from joulefed.archive.export import export_fleet
 from joulefed.archive.reader import explain_round, explain_sensor_in_round
@@ -42,7 +42,7 @@ from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.streams import decode_notice
 from joulefed.sensor.config import FileSensorConfig
 from joulefed.sensor.file_hardware import FileHardware
-from tests.support.live_cluster import create_cluster, wait_for_phase
+from tests.support.live_cluster import create_cluster, declare_gateway, wait_for_phase
 
 FIXTURES = Path(__file__).parent
 PARTITION_COUNTS = {"0.1.0": 1, "0.2.0": 2, "0.3.0": 2, "0.4.0": 2}
@@ -219,9 +219,9 @@ async def check_recorded_requests(gateway, release):
     """An upgraded gateway gets replies of the recorded types, and the jobs that `release` assigned."""
     with pytest.raises(RequestRejectedError, match="upgrade the gateway"):
         await gateway.send_request(load_message("Connect"))
-    connected = await gateway.send_request(load_message("Connect", "0.4.0"))
-    declaration = replace(load_message("Declare"), connection_number=connected.connection_number)
-    assert (await gateway.send_request(declaration)).label_key_id == load_message("Declared").label_key_id
+    fields = asdict(load_message("Declare"))
+    declared = await declare_gateway(gateway, connect=load_message("Connect", "0.4.0"), **fields)
+    assert declared.label_key_id == load_message("Declared").label_key_id
     status = (await gateway.send_request(load_message("WatchRound"))).status
     assert (status.round_id, status.phase, status.version) == (4, RoundPhase.OPEN, 3)
     assert (await gateway.send_request(load_message("FetchModel"))).values == load_message(

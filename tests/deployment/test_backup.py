@@ -18,13 +18,19 @@ from joulefed.deployment.backup import read_manifest, restore_replica, write_bac
 from joulefed.errors import InputError
 from joulefed.protocol.codec import decode_reply, encode_message
 from joulefed.protocol.endpoints import GATEWAY_PATH
-from joulefed.protocol.messages import CheckIns, Declare, Expired, Retry
-from joulefed.protocol.outcomes import ErrorCode, LabelPolicy, RoundPhase
+from joulefed.protocol.messages import CheckIns, Expired, Retry
+from joulefed.protocol.outcomes import ErrorCode, RoundPhase
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.tls import create_client_context
 from tests.support.in_process_cli import run_for_json
-from tests.support.live_cluster import connect_gateway, create_cluster, publish_round, wait_for_phase
-from tests.support.messages import CONNECT, GATEWAY_PROFILE, build_check_ins
+from tests.support.live_cluster import (
+    connect_gateway,
+    create_cluster,
+    declare_gateway,
+    publish_round,
+    wait_for_phase,
+)
+from tests.support.messages import CONNECT, build_check_ins
 
 
 async def run_round(cluster, backup_directory):
@@ -130,13 +136,12 @@ async def test_restore_readmits_no_revoked_gateway_quarantined_farm_or_earlier_m
 
 
 async def test_label_keys_outlive_restores_even_if_their_farms_do_not_connect_in_between(tmp_path):
-    async def declare_key(farm_id, *key_ids, is_new=False):
+    async def declare_key(farm_id, key_id=None, replaced_key_id=None, is_new=False):
         async with GatewayClient(cluster.issue_gateway_config(farm_id, "g"), farm_id) as gateway:
-            number = (await gateway.send_request(CONNECT)).connection_number
-            request = Declare(
-                number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED, None, *key_ids, is_label_key_new=is_new
+            declared = await declare_gateway(
+                gateway, label_key_id=key_id, replaced_key_id=replaced_key_id, is_label_key_new=is_new
             )
-            return (await gateway.send_request(request)).label_key_id
+            return declared.label_key_id
 
     async def count_silent_farms():
         async with create_session(create_client_context(cluster.client_config.tls)) as session:

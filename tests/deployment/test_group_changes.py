@@ -12,13 +12,11 @@ from joulefed.config import ReplicaConfig, load_config
 from joulefed.deployment.bundles import Deployment
 from joulefed.errors import InputError
 from joulefed.protocol.codec import compute_partition
-from joulefed.protocol.messages import Declare
-from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.supervisor.start_gate.gate import Phase
 from tests.deployment.test_members import check_receipt, wait_for_phase
-from tests.support.live_cluster import SENSOR_IDS, publish_round
+from tests.support.live_cluster import SENSOR_IDS, declare_gateway, publish_round
 from tests.support.machines import Machines
-from tests.support.messages import CONNECT, GATEWAY_PROFILE, MODEL, build_check_ins
+from tests.support.messages import MODEL, build_check_ins
 from tests.support.waiting import wait_until
 
 FARM_ID = "hillside"
@@ -36,8 +34,7 @@ async def test_a_cluster_of_three_gains_a_group_replaces_a_lost_replica_and_drai
         gateway_config = load_client_config(machines.copy_bundle(f"gateways/{FARM_ID}/g/gateway.toml"))
         operator = await stack.enter_async_context(OperatorClient(operator_config, timeout_s=60.0))
         gateway = await stack.enter_async_context(GatewayClient(gateway_config, FARM_ID))
-        connection_number = (await gateway.send_request(CONNECT)).connection_number
-        await gateway.send_request(Declare(connection_number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED))
+        await declare_gateway(gateway)
         await gateway.send_request(build_check_ins(SENSOR_IDS))
         saved = await publish_round(operator, gateway)
 

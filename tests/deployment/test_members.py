@@ -23,9 +23,8 @@ from joulefed.deployment.members import follow_change, remove_replica
 from joulefed.errors import InputError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.membership import MemberState
-from joulefed.protocol.messages import Declare, Expired, Retry
+from joulefed.protocol.messages import Expired, Retry
 from joulefed.protocol.operator import Fleet, ReplicaStatus
-from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.supervisor.certificate_files import load_certificates, read_revocation_list
 from joulefed.supervisor.etcd.admin import fetch_member_versions
@@ -37,11 +36,12 @@ from tests.support.live_cluster import (
     SENSOR_IDS,
     connect_gateway,
     create_cluster,
+    declare_gateway,
     prepare_batch,
     publish_round,
 )
 from tests.support.machines import Machines
-from tests.support.messages import CONNECT, GATEWAY_PROFILE, MODEL, build_check_ins
+from tests.support.messages import CONNECT, MODEL, build_check_ins
 from tests.support.waiting import wait_until
 
 
@@ -65,8 +65,7 @@ async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tm
         gateway_config = load_client_config(machines.copy_bundle("gateways/farm/g/gateway.toml"))
         operator = await stack.enter_async_context(OperatorClient(operator_config, timeout_s=60.0))
         gateway = await stack.enter_async_context(GatewayClient(gateway_config, "farm"))
-        connection_number = (await gateway.send_request(CONNECT)).connection_number
-        await gateway.send_request(Declare(connection_number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED))
+        await declare_gateway(gateway)
         await gateway.send_request(build_check_ins(SENSOR_IDS))
         saved = await publish_round(operator, gateway)
         unfinished_writes = shutil.ignore_patterns("*.partial")  # The running pilot may rename one meanwhile.

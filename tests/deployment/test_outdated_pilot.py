@@ -18,16 +18,21 @@ from joulefed.deployment import members
 from joulefed.errors import UnavailableError
 from joulefed.learning.aggregation import Update, build_batch
 from joulefed.protocol.endpoints import ADD_REPLICA
-from joulefed.protocol.messages import Connected, Declare, Retry, WatchRound
+from joulefed.protocol.messages import Connected, Retry, WatchRound
 from joulefed.protocol.operator import NewReplica
-from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.runtime.http import create_session
 from joulefed.storage.pilot_marker import get_pilot_marker_path
 from joulefed.supervisor.start_gate.client import GateClient
 from joulefed.tls import create_client_context
-from tests.support.live_cluster import SENSOR_IDS, connect_gateway, create_cluster, publish_round
+from tests.support.live_cluster import (
+    SENSOR_IDS,
+    connect_gateway,
+    create_cluster,
+    declare_gateway,
+    publish_round,
+)
 from tests.support.machines import Machines
-from tests.support.messages import CONNECT, GATEWAY_PROFILE, MODEL, build_check_ins
+from tests.support.messages import CONNECT, MODEL, build_check_ins
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 
@@ -114,8 +119,7 @@ async def test_pilot_grows_only_once_no_gateway_would_trust_its_snapshot(tmp_pat
 
         gateway_config = await enroll_gateway(machines)
         gateway = await stack.enter_async_context(GatewayClient(gateway_config, "farm"))
-        number = (await gateway.send_request(CONNECT)).connection_number
-        await gateway.send_request(Declare(number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED))
+        await declare_gateway(gateway)
         await gateway.send_request(build_check_ins(SENSOR_IDS))
         await gateway.close()
         await machines.run_command("gateway", "enroll", "--farm=farm", "--gateway=unused")

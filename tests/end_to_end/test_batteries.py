@@ -9,12 +9,12 @@ from msgspec.structs import replace
 
 from joulefed.client.gateway import GatewayClient
 from joulefed.client.operator import OperatorClient
-from joulefed.protocol.messages import CheckIn, CheckIns, Declare
-from joulefed.protocol.outcomes import LabelPolicy, Mode, RoundPhase
+from joulefed.protocol.messages import CheckIn, CheckIns
+from joulefed.protocol.outcomes import Mode, RoundPhase
 from joulefed.protocol.sensor_energy import EnergyStorage, EnergyUnit
 from tests.support.in_process_cli import run_in_process
-from tests.support.live_cluster import create_cluster, wait_for_phase
-from tests.support.messages import CONNECT, GATEWAY_PROFILE, SENSOR_PROFILE, build_constant_batch
+from tests.support.live_cluster import create_cluster, declare_gateway, wait_for_phase
+from tests.support.messages import SENSOR_PROFILE, build_constant_batch
 
 JOB_J = 3.3
 PROFILE = replace(SENSOR_PROFILE, train_j=100.0, raw_bytes=625_000, idle_power_w=0.05 / 900)
@@ -24,10 +24,7 @@ DAILY_J = 29_700 / 1825 - 96 * (0.05 + 4 * 0.005)
 async def send_check_ins(cluster, gateway_id, round_id):
     """Return a new gateway, and its decision for the healthy cell. No gauge ever changes."""
     gateway = GatewayClient(cluster.issue_gateway_config("=farm", gateway_id), "=farm")
-    connected = await gateway.send_request(CONNECT)
-    await gateway.send_request(
-        Declare(connected.connection_number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED)
-    )
+    await declare_gateway(gateway)
     battery = EnergyStorage(battery_capacity_j=30_000)
     cell = replace(battery, service_life_days=1825, installed_unix_s=time.time())
     check_ins = [

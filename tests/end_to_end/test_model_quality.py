@@ -8,13 +8,11 @@ from joulefed.client.operator import OperatorClient
 from joulefed.deployment.ports import reserve_ports
 from joulefed.gateway.config import GatewayConfig
 from joulefed.protocol import endpoints
-from joulefed.protocol.messages import Declare, LossSums, Scores
+from joulefed.protocol.messages import LossSums, Scores
 from joulefed.protocol.operator import Parameters
-from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.runtime.tasks import wait_for_first
 from tests.support.in_process_cli import run_in_process
-from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
-from tests.support.messages import CONNECT, GATEWAY_PROFILE
+from tests.support.live_cluster import connect_gateway, create_cluster, declare_gateway, publish_round
 
 
 async def test_rounds_and_metrics_name_a_farm_across_a_rollback_until_it_is_quarantined(tmp_path):
@@ -25,10 +23,7 @@ async def test_rounds_and_metrics_name_a_farm_across_a_rollback_until_it_is_quar
             OperatorClient(cluster.client_config) as operator,
             await connect_gateway(cluster) as gateway,
         ):
-            number = (await gateway.send_request(CONNECT)).connection_number
-            await gateway.send_request(
-                Declare(number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED, Scores(sums, sums))
-            )
+            await declare_gateway(gateway, scores=Scores(sums, sums))
             while not ((quality := (await operator.list_rounds(1))[0].quality) and quality.loss):
                 await publish_round(operator, gateway)
             await operator.roll_back_model(0)

@@ -2,10 +2,12 @@
 
 import asyncio
 
-from joulefed.client.gateway import GatewayClient
+from msgspec.structs import replace
+
+from joulefed.client.gateway import GatewayClient, RequestRejectedError
 from joulefed.deployment.local import LocalCluster
 from joulefed.protocol.messages import Declare, WatchRound
-from joulefed.protocol.outcomes import LabelPolicy, Mode, RoundPhase
+from joulefed.protocol.outcomes import ErrorCode, LabelPolicy, Mode, RoundPhase
 from joulefed.protocol.settings import RoundSettings
 from tests.support.messages import CONNECT, GATEWAY_PROFILE, MODEL, build_check_ins, build_constant_batch
 
@@ -17,10 +19,28 @@ def create_cluster(directory, model=MODEL, **options):
     return LocalCluster(directory, RoundSettings(quorum=2), model=model, start_paused=True, **options)
 
 
+async def declare_gateway(gateway, label_policy=LabelPolicy.RANDOMIZED, connect=CONNECT, **fields):
+    """Send `connect` and a `Declare` with `fields`, and return the reply to that.
+
+    The cluster may deliver `connect` twice (docs/reference/backhaul-protocol.md), which outdates the number
+    in the reply. Like the daemon, connect again then, but accept no other cause of `stale_connection`.
+    """
+    declaration = replace(Declare(0, 0, GATEWAY_PROFILE, label_policy), **fields)
+    number = (await gateway.send_request(connect)).connection_number
+    while True:
+        try:
+            return await gateway.send_request(replace(declaration, connection_number=number))
+        except RequestRejectedError as error:
+            if error.code is not ErrorCode.STALE_CONNECTION:
+                raise
+        stale_number = number
+        number = (await gateway.send_request(connect)).connection_number
+        assert number > stale_number + 1, f"the cluster lost the acknowledged {stale_number=}"
+
+
 async def connect_gateway(cluster, farm_id="farm", label_policy=LabelPolicy.RANDOMIZED):
     gateway = GatewayClient(cluster.issue_gateway_config(farm_id, "g"), farm_id)
-    connected = await gateway.send_request(CONNECT)
-    await gateway.send_request(Declare(connected.connection_number, 0, GATEWAY_PROFILE, label_policy))
+    await declare_gateway(gateway, label_policy)
     await gateway.send_request(build_check_ins(SENSOR_IDS))
     return gateway
 

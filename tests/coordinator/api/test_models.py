@@ -18,7 +18,6 @@ from joulefed.protocol import endpoints
 from joulefed.protocol.messages import (
     PROTOCOL_VERSION,
     Accepted,
-    Declare,
     FetchCatalog,
     FetchModel,
     ModelDeclaration,
@@ -30,8 +29,8 @@ from joulefed.protocol.operator import NewModel, Parameters
 from joulefed.protocol.outcomes import LabelPolicy, RefusalReason, RoundPhase
 from joulefed.protocol.settings import MAX_PARAMETER_COUNT, ModelSettings
 from tests.support.in_process_cli import run_in_process
-from tests.support.live_cluster import create_cluster, wait_for_phase
-from tests.support.messages import CONNECT, GATEWAY_PROFILE, build_check_ins
+from tests.support.live_cluster import create_cluster, declare_gateway, wait_for_phase
+from tests.support.messages import build_check_ins
 from tests.support.waiting import wait_until
 
 TRAINER = "tests.support.drifting_trainer:DriftingTrainer"
@@ -56,10 +55,7 @@ class Farm:
         return await self.run_command("model", "add", name, *options, *words)
 
     async def declare_models(self, *models):
-        number = (await self.gateway.send_request(CONNECT)).connection_number
-        await self.gateway.send_request(
-            Declare(number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED, models=models)
-        )
+        await declare_gateway(self.gateway, models=models)
 
     async def fetch_terms(self):
         return await self.gateway.send_request(WatchRound(0, protocol_version=PROTOCOL_VERSION))

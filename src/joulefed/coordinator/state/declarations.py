@@ -128,7 +128,8 @@ class Declarations:
     def declare_gateway(self, sender: Identity, request: Declare) -> Declared | Rejected:
         entry = self._find_entry(sender)
         if entry is None or entry.connection_number != request.connection_number:
-            detail = f"connection_number={request.connection_number} is not the gateway's newest"
+            newest_number = entry.connection_number if entry else None
+            detail = f"connection_number={request.connection_number} is not the newest, {newest_number}"
             return Rejected(ErrorCode.STALE_CONNECTION, detail)
         if request.sequence > entry.sequence:
             generation, key_id = self._choose_label_key(sender.farm_id, request)
