@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from joulefed.deployment.gateway_checks import check_jobs
 from joulefed.gateway.backhaul import declarations
 from joulefed.gateway.hooks import GatewayHooks
-from joulefed.gateway.jobs import job_pool
+from joulefed.gateway.jobs import core_pool, job_pool
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.store.privacy_ledger import load_ledger
 from joulefed.learning.held_out import compute_validation_losses, find_held_out_rows, split_history
@@ -148,11 +148,22 @@ async def test_models_share_the_capacity(farm, set_models):
 async def test_hanging_model_without_overdue_slots_leaves_the_core_to_the_others(
     farm, set_models, monkeypatch
 ):
-    monkeypatch.setattr(job_pool, "MAX_OVERDUE_JOB_COUNT", 0)
+    monkeypatch.setattr(core_pool, "MAX_OVERDUE_JOB_COUNT", 0)
     monkeypatch.setattr(job_pool, "MIN_OVERDUE_S", 0.05)
     await farm.start_gateway(core_count=1, job_cpu_s=0.0)
     set_models(create_entry(1, "hanging", "HangingTrainer"))
     await wait_until_trainable(farm, 1)
+    for sensor_id in "ab":
+        await upload_readings(farm, sensor_id, 1)
+    assert await run_offload(farm, "c", 0) is JobState.SAVED
+
+
+async def test_model_with_long_jobs_leaves_the_core_to_a_faster_one(farm, set_models, monkeypatch):
+    monkeypatch.setattr(job_pool, "MIN_OVERDUE_S", 0.05)
+    gateway = await farm.start_gateway(core_count=1, job_cpu_s=0.0)
+    set_models(create_entry(1, "slow", "HangingTrainer"))
+    await wait_until_trainable(farm, 1)
+    gateway.models.added[1].jobs.job_times_s.append(3600.0)
     for sensor_id in "ab":
         await upload_readings(farm, sensor_id, 1)
     assert await run_offload(farm, "c", 0) is JobState.SAVED

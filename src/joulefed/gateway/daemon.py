@@ -22,6 +22,7 @@ from joulefed.gateway.coap.resources import SensorResources
 from joulefed.gateway.config import GatewayConfig, Transport
 from joulefed.gateway.health import HealthMonitor
 from joulefed.gateway.hooks import Backhaul, GatewayHooks
+from joulefed.gateway.jobs.core_pool import CorePool
 from joulefed.gateway.jobs.job_labels import Farm
 from joulefed.gateway.jobs.model_runner import SharedServices
 from joulefed.gateway.jobs.model_set import ModelSet
@@ -62,7 +63,7 @@ class Gateway:
         declarer = Declarer(backhaul, default_view, clock, config.profile, sealer.is_formal)
         reports = ReportSender(backhaul, rounds, declarer, clock)
         delivery = UpdateDelivery(backhaul, default_view, clock, sealer)
-        cores = asyncio.Semaphore(config.core_count)
+        cores = CorePool(config.core_count)
         services = SharedServices(
             config, clock, backhaul, hooks, self.readings, rounds, declarer, reports, delivery, cores, {}
         )

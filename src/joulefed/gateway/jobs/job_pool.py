@@ -1,9 +1,7 @@
 """The queue of offloaded jobs, and the tasks that train them."""
 
 import asyncio
-import time
 from collections import deque
-from contextlib import ExitStack
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -16,9 +14,10 @@ from joulefed.gateway.backhaul.reports import ReportSender
 from joulefed.gateway.backhaul.round_tracker import ModelView
 from joulefed.gateway.connection_faults import ConnectionFault, FaultCause
 from joulefed.gateway.hooks import GatewayHooks
+from joulefed.gateway.jobs.core_pool import CorePool
 from joulefed.gateway.jobs.update_clipper import UpdateClipper
 from joulefed.gateway.store.model_cache import ModelCache
-from joulefed.isolation.trainer import MAX_OVERDUE_JOB_COUNT, run_in_trainer_thread
+from joulefed.isolation.trainer import run_in_trainer_thread
 from joulefed.learning.aggregation import Update
 from joulefed.learning.blocks import Blocks, ModelSlice
 from joulefed.learning.job_context import JobContext, get_hyperparameter_defaults
@@ -56,20 +55,16 @@ class JobPool:
     delivery: UpdateDelivery
     reports: ReportSender
     hooks: GatewayHooks
-    cores: asyncio.Semaphore  # Shared by all models.
+    cores: CorePool
     clipper: UpdateClipper = field(default_factory=UpdateClipper)  # Also of the updates of local jobs.
     _queue: asyncio.Queue[OffloadedJob] = field(default_factory=asyncio.Queue)
     _round_id: int = 0
     _unfinished_count: int = 0
-    _last_duration_s: float = 0.0  # Real seconds.
     _failure_count: int = 0  # Of the trainer, since its last successful job.
     last_error: str = ""
     success_count: int = 0
     # How long each of the last successful jobs held its core.
     job_times_s: deque[float] = field(default_factory=lambda: deque(maxlen=JOB_TIME_SAMPLE_COUNT))
-    _overdue_slots: asyncio.Semaphore = field(
-        default_factory=lambda: asyncio.Semaphore(MAX_OVERDUE_JOB_COUNT)
-    )
 
     def __post_init__(self) -> None:
         self.rounds = self.view.rounds
@@ -99,23 +94,20 @@ class JobPool:
         self._round_id = job.status.round_id
         self._queue.put_nowait(job)
 
-    async def run_jobs(self, core_count: int) -> None:
-        """Run `core_count` jobs at a time, forever."""
+    async def run_jobs(self) -> None:
+        """Run the submitted jobs, forever."""
         async with asyncio.TaskGroup() as tasks:
-            for _ in range(core_count):
-                tasks.create_task(self._run_worker(tasks))
+            while True:
+                tasks.create_task(self._complete_job(await self._queue.get()))
 
-    async def _run_worker(self, tasks: asyncio.TaskGroup) -> None:
-        while True:
-            job, is_core_free = await self._queue.get(), asyncio.Event()
-            tasks.create_task(self._complete_job(job, is_core_free))
-            await is_core_free.wait()
-
-    async def _complete_job(self, job: OffloadedJob, is_core_free: asyncio.Event) -> None:
+    async def _complete_job(self, job: OffloadedJob) -> None:
         round_id = job.status.round_id
-        model_slice = await self.models.wait_for_slice(round_id, job.blocks)
+        await self.rounds.changes.wait_until(
+            lambda: self._has_inputs(round_id) or not self.rounds.is_open(round_id)
+        )
         job = job._replace(status=self.view.adapt_status(job.status))
-        result = await self._run_job(job, model_slice, is_core_free)
+        async with self.cores.use_core(self.view.config.model_id, self._get_overdue_time):
+            result = await self._run_job(job)
         if isinstance(result, JobStatus):
             self.delivery.set_job_status(job.sensor_id, result)
             self.reports.report_lost_job(round_id, job.sensor_id)
@@ -125,60 +117,35 @@ class JobPool:
             self.delivery.add_update(round_id, job.status.version, job.sensor_id, result, times_s, self.view)
         if round_id == self._round_id:
             self._unfinished_count -= 1
-        is_core_free.set()
 
-    async def _run_job(
-        self, job: OffloadedJob, model_slice: ModelSlice | None, is_core_free: asyncio.Event
-    ) -> Update | JobStatus:
+    def _has_inputs(self, round_id: int) -> bool:
+        return self.models.has_base_version() and self.find_context(round_id) is not None
+
+    def _get_overdue_time(self) -> float:
+        """Return real seconds."""
+        last_duration_s = self.job_times_s[-1] if self.job_times_s else 0.0
+        expected_s = max(self.rounds.core.profile.job_cpu_s, last_duration_s)
+        return max(OVERDUE_FACTOR * expected_s / self.clock.time_scale, MIN_OVERDUE_S)
+
+    async def _run_job(self, job: OffloadedJob) -> Update | JobStatus:
         round_id = job.status.round_id
-        await self.rounds.changes.wait_until(
-            lambda: self.find_context(round_id) or not self.rounds.is_open(round_id)
-        )
+        model_slice = await self.models.wait_for_slice(round_id, job.blocks)
         context = self.find_context(round_id)
         if model_slice is None or context is None:
             return JobStatus(round_id, JobState.LATE, "the round closed before the job started")
-        with ExitStack() as core:
-            await self.cores.acquire()
-            core.callback(self.cores.release)
-            start_s = self.clock.get_time()
-            result, _ = await asyncio.gather(
-                self._run_training(job, model_slice, context, core, is_core_free),
-                self.hooks.occupy_core(round_id, job.sensor_id),
-            )
+        start_s = self.clock.get_time()
+        timeout_s = self.rounds.get_time_to_deadline() / self.clock.time_scale
+        result, _ = await asyncio.gather(
+            run_in_trainer_thread(
+                timeout_s, self._train_slice, job, model_slice, context, trainer=self.trainer
+            ),
+            self.hooks.occupy_core(round_id, job.sensor_id),
+        )
         if not isinstance(result, JobStatus):
             self.job_times_s.append(self.clock.get_time() - start_s)
-        return result
-
-    async def _run_training(
-        self,
-        job: OffloadedJob,
-        model_slice: ModelSlice,
-        context: JobContext,
-        core: ExitStack,
-        is_core_free: asyncio.Event,
-    ) -> Update | JobStatus:
-        timeout_s, start_s = self.rounds.get_time_to_deadline() / self.clock.time_scale, time.monotonic()
-        timer = asyncio.create_task(self._release_core_when_overdue(core, is_core_free))
-        try:
-            result = await run_in_trainer_thread(
-                timeout_s, self._train_slice, job, model_slice, context, trainer=self.trainer
-            )
-        finally:
-            timer.cancel()
-        if not isinstance(result, JobStatus):
-            self._last_duration_s = time.monotonic() - start_s
             self._failure_count = 0
             self.success_count += 1
         return result
-
-    async def _release_core_when_overdue(self, core: ExitStack, is_core_free: asyncio.Event) -> None:
-        """Let the next job start beside one that may be stuck, which keeps its time until the deadline."""
-        declared_s = self.rounds.core.profile.job_cpu_s / self.clock.time_scale
-        await asyncio.sleep(max(OVERDUE_FACTOR * max(declared_s, self._last_duration_s), MIN_OVERDUE_S))
-        core.close()  # For other models, even if this one has no overdue slot left.
-        async with self._overdue_slots:
-            is_core_free.set()
-            await asyncio.Future()
 
     def _train_slice(
         self, job: OffloadedJob, model_slice: ModelSlice, context: JobContext

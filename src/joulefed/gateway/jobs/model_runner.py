@@ -14,6 +14,7 @@ from joulefed.gateway.backhaul.reports import ReportSender
 from joulefed.gateway.backhaul.round_tracker import ModelView, RoundTracker
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.hooks import Backhaul, GatewayHooks
+from joulefed.gateway.jobs.core_pool import CorePool
 from joulefed.gateway.jobs.job_labels import Farm, JobLabels
 from joulefed.gateway.jobs.job_pool import JobPool
 from joulefed.gateway.jobs.job_readings import SensorHealth
@@ -41,7 +42,7 @@ class SharedServices:
     declarer: Declarer
     reports: ReportSender
     delivery: UpdateDelivery
-    cores: asyncio.Semaphore
+    cores: CorePool
     caches: dict[int, ModelCache]  # By model id: those that are fetching versions.
 
 
@@ -107,7 +108,7 @@ class ModelRunner:
             tasks.create_task(self.versions.follow_terms())
             if self.config.settings.is_validated:
                 tasks.create_task(self._validator.report_validations())
-            tasks.create_task(self.jobs.run_jobs(self._services.config.core_count))
+            tasks.create_task(self.jobs.run_jobs())
 
     def _record_key_answer(self, state: LabelKeyState) -> None:
         if self.labels.record_key_answer(state):

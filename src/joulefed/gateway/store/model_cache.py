@@ -97,9 +97,15 @@ class ModelCache:
         self._required_blocks = blocks.astype(BLOCK_DTYPE).tobytes()
         self._rounds.core_changes.notify_waiters()
 
+    def has_base_version(self) -> bool:
+        """Return whether the required blocks of the newest round's base version have been fetched."""
+        return bool(
+            self.model and self._fetched_blocks and self.model.version == self._view.find_base_version()
+        )
+
     def find_base_slice(self, blocks: Blocks) -> ModelSlice | None:
         """Return `blocks` of the base version of the newest round, or None until they have been fetched."""
-        if self.model and self._fetched_blocks and self.model.version == self._view.find_base_version():
+        if self.model and self.has_base_version():
             return self.model.find_slice(blocks)
         return None
 

@@ -34,6 +34,7 @@ class SimulatedGateway(GatewayHooks):
         self._config = deployment.gateway_configs[gateway]
         self._newest_times_s: dict[str, int] = {}  # Of the stored observations, by plot.
         self._has_model = asyncio.Event()
+        self._cores = asyncio.Semaphore(self._config.core_count)  # Overdue jobs share them too.
         self._sensors = np.flatnonzero(self._world.sensors.farm == self._world.gateways.farm[gateway])
 
     async def run(self) -> None:
@@ -52,7 +53,8 @@ class SimulatedGateway(GatewayHooks):
 
     async def occupy_core(self, round_id: int, sensor_id: str) -> None:
         scale = self._world.job_cpu_scales.item(self._backhaul.job_model_ids.get(sensor_id, 0))
-        await self._clock.sleep(scale * self._config.job_cpu_s)
+        async with self._cores:
+            await self._clock.sleep(scale * self._config.job_cpu_s)
 
     def record_version(self, version: int) -> None:
         self._reporter.report.held_versions.append((self._gateway, version, time.time()))
