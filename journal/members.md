@@ -98,6 +98,17 @@ The busiest survivor sets the limit, so with over three replicas `cluster init` 
 
 We had no binary of 3.6 or 3.7: Debian's newest is 3.5.30, and conda-forge's 3.4.16.
 
+## What a growth waits for
+
+A snapshot of a pilot knows of no peer, so only a client with the newer list refuses it. Each rule closes one way for a gateway to lack that list:
+
+- The second replica's bundle is written only once every gateway that has ever connected has stored the list. A fifth or seventh replica, and a removal, wait for the gateways that know fewer than half of the members, even uninstalled ones.
+- The cluster may have forgotten a gateway that was enrolled before the last restore, or one of a farm that has 16. The growth waits for those too.
+- A removed replica can still join a snapshot. So after any removal, a pilot's growth also waits for uninstalled gateways. So does the removal of a `registered` replica that has a bundle, unless only the pilot stays; it also waits for gateways that have been silent for 12 hours.
+- After a restart of all its replicas, a first start over 10 s after the bootstrap, or a pilot's pause or clock step of over 10 s, a cluster of one or two admits a new gateway only after an operator's request (`new_gateway_waits`).
+  A new gateway whose clock is that far ahead of the pilot's connects, but trains only after such a request. While a replica is registered, known gateways then wait too (`gateways_wait_for_growth`).
+- A restarted cluster of which fewer than half are `active` waits until every registered replica runs, or until the operator vouches.
+
 ## Limits
 
 - After a power cut during a change or a rebuild, with a damaged disk too, the logs' lists of voters can differ too much for any safe group. An operator must then vouch: 13 of 5,000 schedules. None lost a write.

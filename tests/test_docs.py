@@ -39,7 +39,7 @@ def list_local_links(page):
 def test_every_link_has_its_target():
     broken_links = [
         f"{page.relative_to(ROOT)}: {target.name}#{anchor}"
-        for page in [*MANUAL_PAGES, ROOT / "CHANGELOG.md", *JOURNAL_ENTRIES]
+        for page in [*MANUAL_PAGES, ROOT / "CHANGELOG.md", ROOT / "tests/faults/README.md", *JOURNAL_ENTRIES]
         for target, anchor in list_local_links(page)
         if not target.exists() or (anchor and anchor not in list_anchors(target))
     ]
