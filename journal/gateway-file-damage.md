@@ -41,6 +41,11 @@ The flips cover the header and every byte near content, in small files. Each was
 | `farm.sqlite` | every 23rd: 1,505 | All data intact. |
 | the same, with the journal of a crash | every 13th: 2,663 | All data intact. |
 
+The repair first read every file as the newest format, and the check followed the migrations. The migration for kinds of label rebuilds the copies of `observations` from the table.
+So of 1,508 flips in a `farm.sqlite` of 0.4.0, 439 were refused, 8 raised another error, and **38 went undetected** and changed what was read. The check now comes first, and the repair uses the file's own format:
+the newest that its header or any name in its schema shows. Of the same flips, 1,505 then left all data intact. One, which raises the header's version to the next, is refused.
+The other two changed the case of a letter in the schema: the gateway opened both files, and the comparison could not read them.
+
 Four processes wrote and reopened one store while two of them replaced it 146 times. None of 9,656 confirmed rows was lost. Two simultaneous salvages can leave
 unused `unsalvaged-*-wal` and `-shm` files.
 

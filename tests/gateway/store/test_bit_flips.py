@@ -1,10 +1,12 @@
 """A damaged file of a gateway causes no failed start, no failed write and no wrong answer."""
 
 import random
+import re
 import shutil
 import sqlite3
 import time
 from contextlib import closing
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -236,6 +238,41 @@ def test_farm_is_whole_after_any_flipped_bit(tmp_path):
     expected = create_farm(tmp_path)
     for directory in generate_damaged_directories(tmp_path / "farm.sqlite"):
         assert read_farm(directory) == expected
+
+
+def read_tables(directory):
+    with FarmStore(directory), closing(sqlite3.connect(directory / "farm.sqlite")) as connection:
+        names = connection.execute("SELECT name FROM sqlite_master WHERE type = 'table'").fetchall()
+        return {name: set(connection.execute(f"SELECT * FROM {name}")) for (name,) in names}
+
+
+def test_farm_of_the_previous_release_is_repaired_before_its_migration(tmp_path):
+    kit = Path(__file__).parents[2] / "compatibility/release-0.4.0/kits/cluster/gateways/hillside/shed"
+    (tmp_path / "intact").mkdir()
+    for directory in (tmp_path, tmp_path / "intact"):
+        shutil.copy(kit / "data/farm.sqlite", directory)
+    expected = read_tables(tmp_path / "intact")
+    for directory in generate_damaged_directories(tmp_path / "farm.sqlite"):
+        assert read_tables(directory) == expected
+    path = tmp_path / "farm.sqlite"
+    content = path.read_bytes()
+    _, plot_id, time_s, *_ = min(expected["observations"])
+    row = plot_id.encode() + time_s.to_bytes(4)
+    for match in re.finditer(re.escape(row), content):  # In the table, and in each index.
+        path.write_bytes(content)
+        flip_bit(path, match.end() - 1, 1)
+        assert read_tables(tmp_path) == expected
+    assert (tmp_path / "corrupt-farm.sqlite").exists()
+
+
+def test_farm_whose_header_states_an_earlier_format_keeps_its_kinds_of_label(tmp_path):
+    create_farm(tmp_path)
+    with FarmStore(tmp_path) as store:
+        store.add_label_kind("frost", (0.0, 1.0))
+        store.add_observations(OBSERVATIONS, kind="frost")
+    expected = read_tables(tmp_path)
+    flip_bit(tmp_path / "farm.sqlite", 63, 1)
+    assert read_tables(tmp_path) == expected
 
 
 def test_farm_with_two_damaged_copies_is_refused_and_left_unchanged(tmp_path):

@@ -87,6 +87,7 @@ class Database:
         is_shared: bool = True,
         is_replaceable: bool = False,
         is_checkpointed: bool = False,
+        verifies_before_migration: bool = False,
     ) -> None:
         """Open `path`, or a database in memory. The SQL script `migrations[n]` converts format n to n + 1.
 
@@ -94,12 +95,14 @@ class Database:
         If `is_shared`, other processes may write the file. If `is_replaceable`, they may also rename it with
         `rename_corrupt_files`: each transaction then uses the file that has `path` at its commit, or fails.
         If `is_checkpointed`, each commit empties the journal, so that the file can be moved without it.
+        If `verifies_before_migration`, a damaged file of an earlier format raises CorruptDatabaseError.
         """
         self._path = path
         self._migrations = tuple(migrations)
         self._is_shared = is_shared
         self._is_replaceable = is_replaceable
         self._is_checkpointed = is_checkpointed
+        self._verifies_before_migration = verifies_before_migration
         self._lock = threading.Lock()
         self._connection: sqlite3.Connection | None = None
         self._connection_count = 0  # Of those that outlast a transaction.
@@ -129,10 +132,8 @@ class Database:
 
     def verify_integrity(self) -> None:
         """Raise CorruptDatabaseError if a page or an index is damaged. This reads the whole file."""
-        with self.begin_transaction() as connection, self._report_damage():
-            (result,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
-            if result != "ok":
-                raise CorruptDatabaseError(f"{self._path} is damaged: {result}")
+        with self.begin_transaction() as connection:
+            self._verify_pages(connection)
 
     def read_data_version(self) -> int:
         """Return a number that changes whenever another connection commits to the same file."""
@@ -284,6 +285,12 @@ class Database:
             )
         raise CorruptDatabaseError(f"{self._path} is damaged: its schema is not of format version {version}")
 
+    def _verify_pages(self, connection: sqlite3.Connection) -> None:
+        with self._report_damage():
+            (result,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
+        if result != "ok":
+            raise CorruptDatabaseError(f"{self._path} is damaged: {result}")
+
     def _verify_write_access(self, connection: sqlite3.Connection) -> None:
         """A flipped bit of the header can mark the file as read-only, which no check of SQLite reports."""
         try:
@@ -300,6 +307,8 @@ class Database:
 
     def _apply_migrations(self, connection: sqlite3.Connection) -> None:
         """Apply each missing migration in a transaction of its own."""
+        if self._verifies_before_migration and read_format_version(connection) < len(self._migrations):
+            self._verify_pages(connection)
         while (version := read_format_version(connection)) < len(self._migrations):
             try:
                 connection.executescript(f"BEGIN IMMEDIATE; {self._migrations[version]}")
