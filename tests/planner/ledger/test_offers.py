@@ -195,19 +195,18 @@ def test_update_may_be_for_any_offered_model_until_the_hand_over(ledger):
     assert ledger.find_jobs_at(sensors, sensors, indexes).tolist() == [True, True, False]
     with ledger.trial():
         ledger.record_updates(SENSOR, 1.0, model_indexes=np.array([1]))
-        assert ledger.get_jobs(SENSOR)[["mode", "model"]].tolist() == [(Mode.OFFLOAD, 1)]
+        assert ledger.count_model_jobs()[:2].tolist() == [0, 1]
     send_report(ledger, 0, hand_over_j=0.5)
     assert ledger.find_jobs_at(sensors, sensors, indexes).tolist() == [True, False, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-repeated-job-changes-mode.md")
 def test_update_that_overtakes_its_hand_over_leaves_a_job_that_was_committed(ledger):
     models = (ModelQuota(0, 1), ModelQuota(1, 1))
     ledger.open_round(RoundSpec(2, 0.0, 2, RoundSettings(quorum=1), None, models))
     send_report(ledger, 0)
     commit_offer(ledger, model=1)
-    committed_jobs = ledger.get_jobs(SENSOR)[["mode", "estimated_j"]].tolist()
     commit_offer(ledger, mode=Mode.LOCAL, estimated_j=3.0, limit_j=3.0)
-    committed_jobs += ledger.get_jobs(SENSOR)[["mode", "estimated_j"]].tolist()
     ledger.record_updates(SENSOR, 1.0, model_indexes=np.array([1]))
-    assert ledger.get_jobs(SENSOR)[["mode", "estimated_j"]].tolist()[0] in committed_jobs
+    assert ledger.get_jobs(SENSOR)[["mode", "model", "estimated_j"]].tolist() == [(Mode.LOCAL, 0, 3.0)]
+    send_report(ledger, 0, hand_over_j=0.5)
+    assert ledger.get_jobs(SENSOR)[["mode", "model", "estimated_j"]].tolist() == [(Mode.OFFLOAD, 1, 0.5)]

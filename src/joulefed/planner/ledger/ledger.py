@@ -452,9 +452,8 @@ class Ledger:
         `model_indexes` is by sensor.
         """
         if model_indexes is not None:
-            # The update of a replaced offer can overtake its hand-over. Only model 0 has local jobs.
-            modes = np.where(model_indexes, _OFFLOAD, self.jobs.mode[sensors])
-            self.jobs.write_rows(sensors, model=model_indexes, mode=modes)
+            # The update of a replaced offer can overtake its hand-over, which has the mode and price.
+            self.jobs.write_rows(sensors, model=model_indexes)
         senders = self.jobs.gateway[sensors] if gateways is None else gateways
         self.gateways.write_rows(senders, contact_at_s=now_s)
         self.accepted_count += self._end_jobs(sensors, JobPhase.ACCEPTED, now_s)
@@ -469,6 +468,8 @@ class Ledger:
         jobs["sensor"] = sensors
         for name in JobTable.COLUMNS.keys() & (dtype.names or ()):
             jobs[name] = getattr(self.jobs, name)[sensors]
+        if "model" in (dtype.names or ()):  # A local job is of model 0, whichever model its update has.
+            jobs["model"] *= jobs["mode"] == _OFFLOAD
         return jobs
 
     def find_repeated_jobs(self, sensors: Indexes) -> Mask:
