@@ -73,7 +73,8 @@ async def test_restore_with_a_renewed_gateway_needs_only_the_requests_of_0_2_0(a
         assert msgspec.to_builtins(parameters).keys() == {"serials", "is_complete"}
 
     authority.issue_certificate(tmp_path / "gateway", Role.GATEWAY, "shed", farm_id="north")
-    authority.extend_certificate(*authority.list_certificates(), 800)
+    (issued,) = authority.list_certificates()
+    authority.extend_certificate(authority.load_certificate(issued.serial), 800)
     client.call_endpoint.side_effect = call_endpoint
     await access._complete_restore(authority, client)
     assert [call.args[0] for call in client.call_endpoint.await_args_list] == [

@@ -28,7 +28,7 @@ from joulefed.coordinator.log.history import read_restored_key_ids, read_restore
 from joulefed.coordinator.log.records import Control, decode_stored
 from joulefed.coordinator.log.restoration import MIN_SKIPPED_COUNT, advance_number
 from joulefed.deployment.bundles import SPECIFICATION_FILE_NAME, Deployment
-from joulefed.deployment.certificates import Authority, get_identity, get_serial
+from joulefed.deployment.certificates import Authority
 from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol import endpoints
 from joulefed.protocol.identity import Role, build_restore_statement
@@ -57,7 +57,7 @@ def find_gateway_serials(authority: Authority, farm_id: str, gateway_id: str) ->
     """Return the serial number of every certificate that the gateway has had."""
     serials = [
         identity.serial
-        for identity in map(get_identity, authority.list_certificates())
+        for identity in authority.list_certificates()
         if (identity.role, identity.farm_id, identity.name) == (Role.GATEWAY, farm_id, gateway_id)
     ]
     if not serials:
@@ -73,7 +73,7 @@ async def revoke_serials(
     That ends the wait of a restored cluster, which therefore first gets the quarantines and renewals again.
     `gateway` is the farm and id of a gateway whose certificate in use is also revoked.
     """
-    roles = {identity.serial: identity.role for identity in map(get_identity, authority.list_certificates())}
+    roles = {identity.serial: identity.role for identity in authority.list_certificates()}
     own_serial = authority.read_issued_serial(config.tls.certificate)
     serials = [serial.lower().replace(":", "").lstrip("0") for serial in serials]
     for serial in serials:
@@ -158,7 +158,9 @@ async def _revoke_unrecorded_certificates(
 def _record_revocations(authority: Authority, serials: Sequence[str], groups: Iterable[set[str]]) -> None:
     """Record `serials` and all others of their keys, since a renewal is no secret. Each group has one key."""
     revoked = authority.list_revoked_serials().union(serials)
-    recorded_groups = [set(map(get_serial, group)) for group in authority.group_by_key()]
+    recorded_groups = [
+        {item.serial for item in group} for group in authority.group_by_key() if len(group) > 1
+    ]
     for group in (*recorded_groups, *groups, *recorded_groups):
         if not group.isdisjoint(revoked):
             revoked |= group
@@ -180,7 +182,7 @@ async def _fetch_renewed_serials(authority: Authority, client: OperatorClient) -
 async def _complete_restore(authority: Authority, client: OperatorClient) -> None:
     view = await RemoteLog(client).read_view()
     member_names = {member.name for member in view.membership.all_members} if view.membership else set()
-    for identity in map(get_identity, authority.list_certificates()):
+    for identity in authority.list_certificates():
         # After `restore --alone`, that includes a replica of which the survivor has never heard.
         if identity.role is Role.REPLICA and member_names and identity.name not in member_names:
             authority.record_revocation(identity.serial)
@@ -197,7 +199,7 @@ async def _complete_restore(authority: Authority, client: OperatorClient) -> Non
         for path in authority.directory.parent.glob("replicas/*/replica.toml"):
             with suppress(InputError):  # A damaged bundle must not prevent a restore.
                 forbid_downgrade(path)
-    serials = "\n".join(map(get_serial, authority.list_certificates()))
+    serials = "\n".join(item.serial for item in authority.list_certificates())
     with suppress(OSError):
         replace_file(_get_restore_record_path(authority, round_id), serials.encode())
     await _send_revocations(authority, client, True, round_id if round_id > view.round.round_id else 0)
@@ -212,12 +214,12 @@ def read_serials_before_restore(authority: Authority, restored_round_id: int) ->
     try:
         return set(_get_restore_record_path(authority, restored_round_id).read_text().split())
     except (OSError, UnicodeError):
-        return set(map(get_serial, authority.list_certificates()))
+        return {item.serial for item in authority.list_certificates()}
 
 
 async def _send_unknown_key_farms(authority: Authority, client: OperatorClient, control: Control) -> None:
     key_ids = await read_restored_key_ids(RemoteLog(client).read_blob, control)
-    farm_ids = sorted({get_identity(item).farm_id for item in authority.list_certificates()} - {"", *key_ids})
+    farm_ids = sorted({item.farm_id for item in authority.list_certificates()} - {"", *key_ids})
     for start in range(0, len(farm_ids), SERIALS_PER_REQUEST):
         page = Revocation([], unknown_key_farm_ids=tuple(farm_ids[start : start + SERIALS_PER_REQUEST]))
         await client.call_endpoint(endpoints.REVOKE, page)
@@ -262,8 +264,8 @@ def _record_high_water_mark(authority: Authority, mark: HighWaterMark) -> None:
 
 async def send_replica_expiries(authority: Authority, client: OperatorClient) -> None:
     """Tell the supervisors when to close etcd's connections, whose certificates they cannot see."""
-    identities = map(get_identity, authority.list_certificates())
-    expiries = sorted({int(item.expiry_unix_s) for item in identities if item.role is Role.REPLICA})
+    certificates = authority.list_certificates()
+    expiries = sorted({item.expiry_unix_s for item in certificates if item.role is Role.REPLICA})
     page = Revocation([], replica_expiries_unix_s=tuple(expiries[-SERIALS_PER_REQUEST:]))
     try:
         await client.call_endpoint(endpoints.REVOKE, page)
@@ -280,10 +282,10 @@ async def renew_keys_in_use(
     farms = (await client.get_fleet()).farms
     serials = {gateway.certificate_serial for farm in farms for gateway in farm.gateways}
     for certificates in authority.group_unrevoked_by_key(Role.GATEWAY):
-        if certificates[-1].not_valid_after_utc <= threshold and not serials.isdisjoint(
-            map(get_serial, certificates)
-        ):
-            authority.extend_certificate(certificates[-1], validity_days)
+        newest = certificates[-1]
+        is_in_use = any(item.serial in serials for item in certificates)
+        if is_in_use and newest.expiry_unix_s <= threshold.timestamp():
+            authority.extend_certificate(authority.load_certificate(newest.serial), validity_days)
 
 
 async def send_renewals(authority: Authority, client: OperatorClient) -> None:
@@ -292,11 +294,12 @@ async def send_renewals(authority: Authority, client: OperatorClient) -> None:
     with suppress(MissingBlobError):  # These renewals replace it.
         known_serials = await _fetch_renewed_serials(authority, client)
     for certificates in authority.group_unrevoked_by_key(Role.GATEWAY):
-        serials, data = list(map(get_serial, certificates)), certificates[-1].public_bytes(Encoding.DER)
+        serials = [item.serial for item in certificates]
         replaced = sorted(
             set(serials).union(*(known_serials.get(item, ()) for item in serials)) - {serials[-1]}
         )
         for start in range(0, len(replaced), MAX_REPLACED_SERIALS):
+            data = authority.load_certificate(serials[-1]).public_bytes(Encoding.DER)
             renewals.append(Renewal(serials[-1], data, replaced[start : start + MAX_REPLACED_SERIALS]))
     for start in range(0, len(renewals), MAX_RENEWALS_PER_PAGE):
         page = Renewals(renewals[start : start + MAX_RENEWALS_PER_PAGE], is_first_page=start == 0)

@@ -10,6 +10,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from functools import cached_property
+from operator import attrgetter
 from pathlib import Path
 from typing import Self
 
@@ -19,8 +20,10 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+from msgspec.structs import astuple
 
 from joulefed.config import TlsFiles
+from joulefed.deployment.issued_index import IssuedCertificate, IssuedIndex, list_file_names
 from joulefed.errors import InputError, translate_errors
 from joulefed.protocol.identity import Identity, Role
 from joulefed.runtime.fsync import replace_file, sync_path
@@ -35,6 +38,7 @@ MAX_NAME_BYTES = 64  # RFC 5280's limit for a common name and an organization na
 # Each further key of a gateway is valid from one second later, which orders its keys without a clock.
 VALID_FROM = datetime.fromtimestamp(0, UTC)
 ROOT_NAMES = ("replica-root", "client-root")
+SERIAL_PATTERN = re.compile("[0-9a-f]+")
 PEM = serialization.Encoding.PEM
 
 
@@ -55,6 +59,7 @@ class Authority:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self._replica_root, self._client_root = roots = [_load_root(directory, name) for name in ROOT_NAMES]
+        self._index = IssuedIndex(directory, _read_issued_certificate)
         self._bundle = b"".join(root.certificate.public_bytes(PEM) for root in roots)
 
     @classmethod
@@ -89,8 +94,9 @@ class Authority:
         key = ec.generate_private_key(ec.SECP256R1())
         valid_from = VALID_FROM
         if role is Role.GATEWAY:
-            valid_from = self._next_valid_from.get(subject, VALID_FROM)
-            self._next_valid_from[subject] = valid_from + timedelta(seconds=1)
+            valid_from_unix_s = self._newest_valid_from_unix_s.get((farm_id, name), -1) + 1
+            self._newest_valid_from_unix_s[farm_id, name] = valid_from_unix_s
+            valid_from = datetime.fromtimestamp(valid_from_unix_s, UTC)
         certificate = self._sign_certificate(subject, key.public_key(), role, valid_from, validity_days, host)
         output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         files = get_tls_files(output_directory)
@@ -109,9 +115,10 @@ class Authority:
         )
 
     @cached_property
-    def _next_valid_from(self) -> dict[x509.Name, datetime]:
-        certificates = sorted(self.list_certificates(), key=lambda item: item.not_valid_before_utc)
-        return {item.subject: item.not_valid_before_utc + timedelta(seconds=1) for item in certificates}
+    def _newest_valid_from_unix_s(self) -> dict[tuple[str, str], int]:
+        """By the farm and the id of each gateway."""
+        certificates = sorted(self.list_certificates(), key=attrgetter("valid_from_unix_s"))
+        return {(item.farm_id, item.name): item.valid_from_unix_s for item in certificates}
 
     def _sign_certificate(
         self,
@@ -157,8 +164,11 @@ class Authority:
         """Return the client root's signature of `statement` in hexadecimal."""
         return self._client_root.key.sign(statement, ec.ECDSA(hashes.SHA256())).hex()
 
-    def list_certificates(self) -> list[x509.Certificate]:
-        return [load_certificates(path)[0] for path in sorted((self.directory / "issued").glob("*.pem"))]
+    def list_certificates(self) -> list[IssuedCertificate]:
+        return self._index.list_certificates()
+
+    def load_certificate(self, serial: str) -> x509.Certificate:
+        return load_certificates(self.directory / "issued" / f"{serial}.pem")[0]
 
     def read_issued_serial(self, certificate_path: Path) -> str:
         """Return the certificate's serial number. Raise InputError if another authority issued it."""
@@ -167,19 +177,19 @@ class Authority:
             raise InputError(f"{certificate_path} was not issued by {self.directory}")
         return serial
 
-    def group_unrevoked_by_key(self, role: Role) -> list[list[x509.Certificate]]:
+    def group_unrevoked_by_key(self, role: Role) -> list[list[IssuedCertificate]]:
         """Return the certificates of each key of `role`, by expiry, unless one of them is revoked."""
+        revoked_serials = self._list_serials("revoked")
         return [
             group
             for group in self.group_by_key()
-            if get_identity(group[0]).role is role and not any(map(self.is_revoked, map(get_serial, group)))
+            if group[0].role is role and revoked_serials.isdisjoint(item.serial for item in group)
         ]
 
-    def group_by_key(self) -> list[list[x509.Certificate]]:
-        groups: dict[bytes, list[x509.Certificate]] = {}
-        for certificate in sorted(self.list_certificates(), key=lambda item: item.not_valid_after_utc):
-            key_id = x509.SubjectKeyIdentifier.from_public_key(certificate.public_key()).digest
-            groups.setdefault(key_id, []).append(certificate)
+    def group_by_key(self) -> list[list[IssuedCertificate]]:
+        groups: dict[bytes, list[IssuedCertificate]] = {}
+        for certificate in sorted(self.list_certificates(), key=attrgetter("expiry_unix_s")):
+            groups.setdefault(certificate.key_id, []).append(certificate)
         return list(groups.values())
 
     def record_revocation(self, serial: str) -> None:
@@ -188,13 +198,13 @@ class Authority:
 
     def record_pending_revocations(self, serials: Collection[str]) -> None:
         """Record revocations that the cluster has yet to confirm."""
-        (directory := self.directory / "pending").mkdir(exist_ok=True)
-        for serial in serials:
-            if not self.is_revoked(serial):
-                (directory / serial).touch()
-                sync_path(directory)
-                sync_path(self.directory)
-                self.record_revocation(serial)
+        (self.directory / "pending").mkdir(exist_ok=True)
+        new_serials = set(serials) - self._list_serials("revoked")
+        for name in ("pending", "revoked") if new_serials else ():
+            for serial in new_serials:
+                (self.directory / name / serial).touch()
+            sync_path(self.directory / name)
+            sync_path(self.directory)
 
     def confirm_revocations(self, serials: Collection[str]) -> None:
         for serial in serials:
@@ -208,9 +218,7 @@ class Authority:
         return self._list_serials("revoked") | self.list_pending_serials()
 
     def _list_serials(self, name: str) -> set[str]:
-        return {
-            path.name for path in self.directory.glob(f"{name}/*") if re.fullmatch("[0-9a-f]+", path.name)
-        }
+        return set(filter(SERIAL_PATTERN.fullmatch, list_file_names(self.directory / name)))
 
     def is_revoked(self, serial: str) -> bool:
         return (self.directory / "revoked" / serial).exists()
@@ -241,6 +249,15 @@ def get_identity(certificate: x509.Certificate) -> Identity:
         farm_id=subject.get(NameOID.ORGANIZATION_NAME, ""),
         serial=get_serial(certificate),
         expiry_unix_s=int(certificate.not_valid_after_utc.timestamp()),
+    )
+
+
+def _read_issued_certificate(path: Path) -> IssuedCertificate:
+    certificate = load_certificates(path)[0]
+    return IssuedCertificate(
+        *astuple(get_identity(certificate)),
+        valid_from_unix_s=int(certificate.not_valid_before_utc.timestamp()),
+        key_id=x509.SubjectKeyIdentifier.from_public_key(certificate.public_key()).digest,
     )
 
 

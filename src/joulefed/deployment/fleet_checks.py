@@ -15,7 +15,7 @@ from joulefed.client.replicas import describe_missing_partitions
 from joulefed.coordinator.log.history import find_record
 from joulefed.coordinator.log.records import View
 from joulefed.deployment.access import find_authority
-from joulefed.deployment.certificates import RENEWAL_DAYS, get_identity
+from joulefed.deployment.certificates import RENEWAL_DAYS
 from joulefed.deployment.findings import Finding, Severity
 from joulefed.deployment.gateway_checks import LABEL_FAULTS
 from joulefed.gateway.certificate import RENEWAL_FIX
@@ -49,13 +49,12 @@ def list_gateways(fleet: Fleet, config_path: Path) -> list[tuple[str, GatewayLoa
     if authority and any(item.certificate_serial is None for item in gateways.values()):
         # Release 0.1.0 recorded no serial number, so the cluster cannot tell that the gateway is revoked.
         revoked_keys, valid_keys = set[tuple[str, str]](), set[tuple[str, str]]()
-        for item in map(get_identity, authority.list_certificates()):
+        for item in authority.list_certificates():
             (revoked_keys if authority.is_revoked(item.serial) else valid_keys).add((item.farm_id, item.name))
         for key in (revoked_keys - valid_keys) & gateways.keys():
             if gateways[key].certificate_serial is None:
                 gateways[key] = replace(gateways[key], is_revoked=True)
-    for certificates in authority.group_unrevoked_by_key(Role.GATEWAY) if authority else ():
-        identities = list(map(get_identity, certificates))
+    for identities in authority.group_unrevoked_by_key(Role.GATEWAY) if authority else ():
         for identity in identities:
             key = (identity.farm_id, identity.name)
             gateway = gateways.get(key)

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from joulefed.client.operator import OperatorClient
 from joulefed.deployment.access import send_replica_expiries
 from joulefed.deployment.bundles import Deployment
-from joulefed.deployment.certificates import get_identity
 from joulefed.deployment.members import POLL_INTERVAL_S, choose_replica_name
 from joulefed.errors import InputError
 from joulefed.protocol.identity import Role
@@ -89,7 +88,7 @@ def _name_replicas(
     """Return the named addresses, and the zones of all replicas."""
     used_names = {
         identity.name
-        for identity in map(get_identity, deployment.authority.list_certificates())
+        for identity in deployment.authority.list_certificates()
         if identity.role is Role.REPLICA
     }
     zones = dict(deployment.specification.zones or {})
@@ -118,7 +117,7 @@ def _check_zones(zones: Mapping[str, str], names: Collection[str]) -> None:
 
 def _list_certificates(deployment: Deployment, names: Collection[str]) -> list[tuple[str, str]]:
     """Return the name and the serial number of each certificate of the replicas `names`."""
-    identities = map(get_identity, deployment.authority.list_certificates())
+    identities = deployment.authority.list_certificates()
     return [
         (item.name, item.serial) for item in identities if item.role is Role.REPLICA and item.name in names
     ]

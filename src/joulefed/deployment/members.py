@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from joulefed.client.operator import OperatorClient
 from joulefed.deployment.access import read_serials_before_restore
 from joulefed.deployment.bundles import Deployment
-from joulefed.deployment.certificates import Authority, get_identity, get_serial
+from joulefed.deployment.certificates import Authority
 from joulefed.deployment.fleet_checks import MAX_SILENCE_S, list_gateways
 from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.membership_cache import MembershipCache
@@ -45,7 +45,7 @@ async def add_replica(deployment: Deployment, client: OperatorClient, address: R
     await client.get_status(include_replicas=False)  # Brings the client's member list up to date.
     require_no_groups(client.membership)
     revoked_serials = deployment.authority.list_revoked_serials()
-    identities = map(get_identity, deployment.authority.list_certificates())
+    identities = deployment.authority.list_certificates()
     revoked_names = {
         item.name for item in identities if item.role is Role.REPLICA and item.serial in revoked_serials
     }
@@ -93,7 +93,7 @@ async def remove_replica(
         await _require_known_members(deployment, client, name, replicas.keys() - {name})
     elif name in client.membership.select_names(MemberState.REGISTERED):
         await _require_connected_gateways(deployment, client, name, replicas.keys() - {name})
-    identities = map(get_identity, deployment.authority.list_certificates())
+    identities = deployment.authority.list_certificates()
     serials = [item.serial for item in identities if (item.role, item.name) == (Role.REPLICA, name)]
     await client.remove_replica(name, serials)
     if await follow_change(client, name, report_progress) is not None:
@@ -193,8 +193,8 @@ def _list_possibly_connected_gateways(authority: Authority, fleet: Fleet) -> set
     full_farm_ids = {farm.farm_id for farm in fleet.farms if len(farm.gateways) >= MAX_GATEWAYS_PER_FARM}
     serials = read_serials_before_restore(authority, fleet.restored_round_id) if fleet.is_restored else set()
     for certificates in authority.group_unrevoked_by_key(Role.GATEWAY):
-        identity = get_identity(certificates[0])
-        if identity.farm_id in full_farm_ids or not serials.isdisjoint(map(get_serial, certificates)):
+        identity = certificates[0]
+        if identity.farm_id in full_farm_ids or any(item.serial in serials for item in certificates):
             keys.add((identity.farm_id, identity.name))
     return keys
 
