@@ -5,8 +5,9 @@ import numpy as np
 import psutil
 import pytest
 
+from joulefed.isolation.calls import LOAD_METHOD_NAME, Call
 from joulefed.isolation.loading import load_trainer
-from joulefed.isolation.process import LOAD_METHOD_NAME, Call, TrainerProcess
+from joulefed.isolation.process import TrainerProcess
 from joulefed.isolation.trainer import load_isolated_trainer, run_in_trainer_thread
 from joulefed.learning.blocks import ModelSlice
 from joulefed.learning.trainer import TrainerError, compute_update

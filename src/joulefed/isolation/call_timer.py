@@ -15,7 +15,7 @@ import threading
 import time
 from collections.abc import Callable
 
-from joulefed.isolation.process import KILL_DELAY_S, Call
+from joulefed.isolation.calls import KILL_DELAY_S, Call
 
 _MIN_DELAY_S = 1e-6  # A delay of 0 would disarm the signal.
 

@@ -5,6 +5,7 @@ import pkgutil
 from pathlib import Path
 
 from joulefed.errors import InputError
+from joulefed.isolation.calls import TrainerDescription
 from joulefed.learning.disease import DiseaseTrainer
 from joulefed.learning.job_context import get_hyperparameter_defaults
 from joulefed.learning.labels import accepts_randomized_labels
@@ -13,6 +14,9 @@ from joulefed.learning.plausibility import get_channel_ranges
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.settings import ModelSettings
 
+REQUIRED_METHOD_NAMES = tuple(
+    name for name, member in vars(Trainer).items() if callable(member) and not name.startswith("_")
+)
 OPTIONAL_METHOD_NAMES = ("fit_corrections", "compute_metrics")
 
 
@@ -30,10 +34,15 @@ def load_trainer(settings: ModelSettings) -> Trainer:
     missing = [name for name in vars(Trainer) if not name.startswith("_") and not hasattr(trainer, name)]
     if missing:
         raise InputError(f"{setting} returned an object without {', '.join(missing)}")
+    check_attributes(trainer)
+    return trainer
+
+
+def check_attributes(trainer: Trainer) -> None:
+    """Raise InputError if an optional attribute is invalid."""
     get_channel_ranges(trainer)
     get_hyperparameter_defaults(trainer)
     get_metric_ranges(trainer)
-    return trainer
 
 
 def is_in_directory(trainer_name: str, directory: Path) -> bool:
@@ -49,33 +58,26 @@ def is_in_directory(trainer_name: str, directory: Path) -> bool:
     return any(map(os.path.isfile, paths))
 
 
-def describe_trainer(trainer: Trainer) -> dict[str, object]:
-    """Return the attributes of `trainer` in built-in types, so that their reader needs none of its modules.
-
-    The value of each method is None.
-    """
+def describe_trainer(trainer: Trainer) -> TrainerDescription:
     low, high = trainer.observation_range
-    description: dict[str, object] = {
-        "channel_names": tuple(map(str, trainer.channel_names)),
-        "history_s": int(trainer.history_s),
-        "observation_range": (float(low), float(high)),
-        "accepts_randomized_labels": accepts_randomized_labels(trainer),
-        "channel_ranges": {
-            str(trainer.channel_names[index]): tuple(map(float, limits))
+    return TrainerDescription(
+        channel_names=tuple(map(str, trainer.channel_names)),
+        history_s=int(trainer.history_s),
+        observation_range=(float(low), float(high)),
+        accepts_randomized_labels=accepts_randomized_labels(trainer),
+        channel_ranges={
+            str(trainer.channel_names[index]): (float(limits[0]), float(limits[1]))
             for index, limits in get_channel_ranges(trainer).items()
         },
-        "metric_ranges": {
-            str(name): tuple(map(float, limits)) for name, limits in get_metric_ranges(trainer).items()
+        metric_ranges={
+            str(name): (float(limits[0]), float(limits[1]))
+            for name, limits in get_metric_ranges(trainer).items()
         },
-    }
-    defaults = get_hyperparameter_defaults(trainer)
-    if defaults is not None:
-        description["hyperparameter_defaults"] = defaults
-    names = (*vars(Trainer), *OPTIONAL_METHOD_NAMES)
-    method_names = [
-        name for name in names if not name.startswith("_") and callable(getattr(trainer, name, None))
-    ]
-    return description | dict.fromkeys(method_names)
+        hyperparameter_defaults=get_hyperparameter_defaults(trainer),
+        optional_method_names=tuple(
+            name for name in OPTIONAL_METHOD_NAMES if callable(getattr(trainer, name, None))
+        ),
+    )
 
 
 def has_built_in_slices(settings: ModelSettings) -> bool:

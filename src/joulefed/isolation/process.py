@@ -1,96 +1,102 @@
-"""The messages between a parent and its trainer process, and the handle on that process."""
+"""The handle on a trainer process."""
 
 import os
 import pickle
+import shutil
 import signal
-import subprocess
-import sys
+import socket
+import tempfile
+import threading
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from io import FileIO
-from multiprocessing.connection import Pipe
-from typing import Any, NamedTuple
+from pathlib import Path
 
-LOAD_METHOD_NAME = (
-    "__init__"  # The first call, with the ModelSettings and, optionally, the module's directory.
+from joulefed.isolation.calls import (
+    IMPORT_NOTICE,
+    KILL_DELAY_S,
+    MAX_REPLY_BYTES,
+    MAX_TRACEBACK_BYTES,
+    PICKLE_PROTOCOL,
+    Call,
+    Channel,
+    Failure,
+    decode_reply,
 )
-DESCRIBE_METHOD_NAME = "__dir__"  # Returns the result of `describe_trainer`.
-KILL_DELAY_S = 1.0  # From a timeout until a process that has not answered is ended.
-PICKLE_PROTOCOL = 4  # Protocol 5 would keep an array read-only.
-MAX_TRACEBACK_BYTES = 8192
-IMPORT_TIMEOUT_S = 120.0
-IMPORT_NOTICE = b""  # Precedes the result of a call that imports a module.
+from joulefed.isolation.launching import ForkedProcess, kill_process_group, start_interpreter
+
+MAX_OUTPUT_LINE_BYTES = 4096
 _WATCHDOG_EXIT_CODE = 1  # Of `faulthandler.dump_traceback_later`.
-
-
-class Call(NamedTuple):
-    method_name: str
-    arguments: tuple[Any, ...]
-    timeout_s: float  # Real seconds; positive. The duration of imports does not count.
-    import_timeout_s: float = IMPORT_TIMEOUT_S  # From the start of the call to the end of its imports.
-
-    def describe_timeout(self) -> str:
-        return f"did not return in {self.timeout_s:.3g} s"
-
-
-class Failure(NamedTuple):
-    cause: str
-    traceback: str
-    has_threads: bool = False  # Other than the main one, after a timeout.
+_ERROR_DESCRIPTOR = 2  # A trainer's `print` must not enter a command's JSON output.
 
 
 class TrainerProcess:
     """One thread at a time may use it. Any thread may call `kill`."""
 
-    def __init__(self) -> None:
-        self._is_killed = False
+    def __init__(self, is_sandboxed: bool = False, uses_torch: bool = False) -> None:
+        """If `is_sandboxed`, it inherits nothing that a sandbox must hide. The first call must enter that."""
+        self._exit_code: int | None = None
+        self._kill_lock = threading.Lock()
         self._was_interrupted = False
-        # A pipe needs no writable disk. Neither end blocks, so a long traceback is truncated.
-        reader, writer = os.pipe()
-        os.set_blocking(reader, False)
-        os.set_blocking(writer, False)
-        self._traceback_file, child_file = FileIO(reader), FileIO(writer, "w")
-        self._connection, child_connection = Pipe()
-        descriptors = (child_connection.fileno(), writer)
-        # A job is planned for one core, and a BLAS thread pool in each process would cost memory.
-        environment = {"OMP_NUM_THREADS": "1", **os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
-        with child_connection, child_file:
-            self._process = subprocess.Popen(
-                [sys.executable, "-P", "-u", "-m", "joulefed.isolation", *map(str, descriptors)],
-                stdin=subprocess.DEVNULL,
-                stdout=sys.__stderr__,  # A trainer's `print` must not enter a command's JSON output.
-                pass_fds=descriptors,
-                env=environment,
-                start_new_session=True,  # Ctrl-C is for the parent.
-            )
+        self.temporary_directory: Path | None = None
+        with ExitStack() as child_files, ExitStack() as resources:
+            # A pipe needs no writable disk. Neither end blocks, so a long traceback is truncated.
+            reader, writer = os.pipe()
+            os.set_blocking(reader, False)
+            os.set_blocking(writer, False)
+            self._traceback_file = resources.enter_context(FileIO(reader))
+            child_files.callback(os.close, writer)
+            connection, child_connection = socket.socketpair()
+            self._channel = Channel(resources.enter_context(connection))
+            child_files.enter_context(child_connection)
+            output_descriptor = _ERROR_DESCRIPTOR
+            if is_sandboxed:
+                output_descriptor = _start_output_thread()
+                child_files.callback(os.close, output_descriptor)
+                with suppress(OSError):
+                    self.temporary_directory = Path(tempfile.mkdtemp(prefix="joulefed-trainer-"))
+                    resources.callback(shutil.rmtree, self.temporary_directory, ignore_errors=True)
+            start_process = ForkedProcess if uses_torch else start_interpreter
+            descriptors = (child_connection.fileno(), writer)
+            self._process = start_process(descriptors, output_descriptor, is_sandboxed)
+            self._resources = resources.pop_all()
 
     @property
     def is_running(self) -> bool:
-        return self._process.poll() is None
+        """Of an idle process. Its connection is readable only if it has ended, or has broken the protocol."""
+        if self._exit_code is not None:
+            return False
+        self._channel.connection.setblocking(False)
+        try:
+            self._channel.connection.recv(1)
+        except OSError as error:
+            return isinstance(error, BlockingIOError)
+        return False
 
     def run_call(self, call: Call) -> object:
         """Return the result of `call`, or a Failure."""
         start_s = time.monotonic()
-        max_duration_s = call.timeout_s
+        deadline_s = start_s + call.timeout_s + 2 * KILL_DELAY_S
         has_imported = False
+        request = pickle.dumps(call, PICKLE_PROTOCOL)
         try:
-            self._connection.send_bytes(pickle.dumps(call, PICKLE_PROTOCOL))
-            while self._connection.poll(
-                max(start_s + max_duration_s + 2 * KILL_DELAY_S - time.monotonic(), 0)
-            ):
-                message = self._connection.recv_bytes()
-                if message == IMPORT_NOTICE:
-                    has_imported = True
-                    max_duration_s = call.timeout_s + call.import_timeout_s
-                    continue
-                result = pickle.loads(message)
-                if isinstance(result, Failure):
-                    self._kill_if_unusable(call, result, has_imported)
-                return result
+            self._channel.send_message(request, deadline_s + call.import_timeout_s)
+            message = self._channel.receive_message(deadline_s, MAX_REPLY_BYTES)
+            while message == IMPORT_NOTICE:
+                has_imported = True
+                message = self._channel.receive_message(deadline_s + call.import_timeout_s, MAX_REPLY_BYTES)
+            result = decode_reply(call.method_name, message)
         except (EOFError, OSError):
-            pass
+            return self._explain_end(call, time.monotonic() - start_s, has_imported)
+        except ValueError as error:
+            self.kill()
+            return Failure(f"sent an invalid reply: {error}")
+        if isinstance(result, Failure):
+            self._kill_if_unusable(call, result, has_imported)
+        return result
+
+    def _explain_end(self, call: Call, duration_s: float, has_imported: bool) -> Failure:
         exit_code = self.kill()
-        duration_s = time.monotonic() - start_s
         if has_imported and duration_s >= call.import_timeout_s:
             cause = f"did not finish its imports and return in {call.import_timeout_s:.3g} s"
         elif duration_s >= call.timeout_s and exit_code in (_WATCHDOG_EXIT_CODE, -signal.SIGKILL):
@@ -111,7 +117,7 @@ class TrainerProcess:
             self.kill()  # The trainer's state, or a module, may be half initialized.
 
     def _has_children(self) -> bool:
-        import psutil  # Here, because each trainer process imports this module.
+        import psutil  # Here, because it would slow each command.
 
         try:
             return bool(psutil.Process(self._process.pid).children())
@@ -120,13 +126,28 @@ class TrainerProcess:
 
     def kill(self) -> int:
         """End the process and those that the trainer has started, and return its exit code."""
-        if not self._is_killed:  # Afterwards, another process group can get the id.
-            self._is_killed = True
-            with suppress(ProcessLookupError, PermissionError):
-                os.killpg(self._process.pid, signal.SIGKILL)
-        return self._process.wait()
+        with self._kill_lock:
+            if self._exit_code is None:
+                self._exit_code = kill_process_group(self._process)
+            return self._exit_code
 
     def close(self) -> None:
         self.kill()
-        self._connection.close()
-        self._traceback_file.close()
+        with suppress(RecursionError):  # The trainer has nested its directories too deeply to remove them.
+            self._resources.close()
+
+
+def _start_output_thread() -> int:
+    """Return a pipe to standard error. The descriptor itself may be a terminal to read, or a log to erase."""
+    reader, writer = os.pipe()
+
+    def copy_lines() -> None:
+        with open(reader, "rb") as file:  # noqa: PTH123
+            while line := file.readline(MAX_OUTPUT_LINE_BYTES):
+                text = line.decode(errors="replace").rstrip()
+                text = "".join(character if character.isprintable() else " " for character in text)
+                with suppress(OSError):
+                    os.write(_ERROR_DESCRIPTOR, f"trainer: {text}\n".encode())
+
+    threading.Thread(target=copy_lines, name="trainer-output", daemon=True).start()
+    return writer

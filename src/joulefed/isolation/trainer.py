@@ -11,10 +11,27 @@ from contextvars import ContextVar, copy_context
 from dataclasses import dataclass
 from pathlib import Path
 from types import SimpleNamespace
-from typing import TypeVar, TypeVarTuple, cast
+from typing import NamedTuple, TypeVar, TypeVarTuple, cast
 
-from joulefed.isolation.loading import load_trainer
-from joulefed.isolation.process import DESCRIBE_METHOD_NAME, LOAD_METHOD_NAME, Call, Failure, TrainerProcess
+from msgspec.structs import asdict
+
+from joulefed.isolation.calls import (
+    DESCRIBE_METHOD_NAME,
+    LOAD_METHOD_NAME,
+    SANDBOX_METHOD_NAME,
+    TRIAL_METHOD_NAME,
+    Call,
+    Failure,
+    TrainerDescription,
+)
+from joulefed.isolation.loading import (
+    OPTIONAL_METHOD_NAMES,
+    REQUIRED_METHOD_NAMES,
+    check_attributes,
+    load_trainer,
+)
+from joulefed.isolation.process import TrainerProcess
+from joulefed.isolation.sandbox import Sandbox
 from joulefed.learning.trainer import Trainer, TrainerError
 from joulefed.protocol.settings import ModelSettings
 
@@ -50,19 +67,36 @@ def _create_executor() -> ThreadPoolExecutor:
 _executor = _create_executor()
 
 
+class MissingModuleError(TrainerError):
+    """The trainer imports a module that is not installed."""
+
+
+class SandboxError(TrainerError):
+    """This machine cannot confine a process, so none of the trainer's code has run."""
+
+
+class TrainerCode(NamedTuple):
+    """Where the module of a trainer is that only child processes import."""
+
+    directory: Path
+    sandbox: Sandbox | None = None
+    uses_torch: bool = False
+
+
 class IsolatedTrainer:
     """Its methods block, work on copies of their arguments, and raise only TrainerError.
 
     Each concurrent call has its own process, which later calls reuse.
     """
 
-    def __init__(self, settings: ModelSettings, module_directory: Path | None = None) -> None:
-        """With `module_directory`, this process imports nothing, and `load_attributes` must follow."""
+    def __init__(self, settings: ModelSettings, code: TrainerCode | None = None) -> None:
+        """With `code`, this process imports nothing, and `load_attributes` must follow."""
         self._settings = settings
-        self._load_arguments = (settings,) if module_directory is None else (settings, module_directory)
-        self._attributes: object = load_trainer(settings) if module_directory is None else None
+        self._code = code
+        self._attributes: object = load_trainer(settings) if code is None else None
         self._idle_processes: list[TrainerProcess] = []
-        self._is_closed = False
+        self._private_processes: list[TrainerProcess] = []  # The idle ones of `private_trainer`.
+        self._is_closed = threading.Event()
         # Its own threads, so that a trainer that hangs cannot take those of another.
         self.executor = _create_executor()
         atexit.register(self.close)
@@ -71,68 +105,109 @@ class IsolatedTrainer:
         member = getattr(self._attributes, name)
         return functools.partial(self._call_method, name) if callable(member) else member
 
+    @functools.cached_property
+    def private_trainer(self) -> "IsolatedTrainer":
+        """The same trainer in processes of its own. They end with this trainer's."""
+        trainer = object.__new__(IsolatedTrainer)
+        vars(trainer).update(vars(self), _idle_processes=self._private_processes)
+        return trainer
+
     def load_attributes(self) -> None:
-        description = cast(dict[str, object], self._call_method(DESCRIBE_METHOD_NAME))
-        methods = {
-            name: functools.partial(self._call_method, name)
-            for name, value in description.items()
-            if value is None
-        }
-        self._attributes = SimpleNamespace(**description | methods)
+        """Raises InputError for invalid attributes."""
+        description = cast(TrainerDescription, self._call_method(DESCRIBE_METHOD_NAME))
+        optional_names = set(description.optional_method_names) & set(OPTIONAL_METHOD_NAMES)
+        methods = dict.fromkeys((*REQUIRED_METHOD_NAMES, *optional_names), self._call_method)
+        self._attributes = SimpleNamespace(**asdict(description), **methods)
+        check_attributes(cast(Trainer, self))
 
     def start_process(self) -> None:
         """Add an idle process, so that no later call waits for the trainer's imports."""
         self._call_method(DESCRIBE_METHOD_NAME, may_reuse=False)
 
+    def run_trial_job(self) -> None:
+        """Run a job on synthetic data, in a process that no later call uses."""
+        self._call_method(TRIAL_METHOD_NAME, self._settings.layout, may_reuse=False, keeps_process=False)
+
     def close(self) -> None:
         """End the idle processes now, and each other one when its call returns."""
         atexit.unregister(self.close)
         with _lock:
-            self._is_closed = True
-            while self._idle_processes:
-                self._idle_processes.pop().close()
+            self._is_closed.set()
+            for processes in (self._idle_processes, self._private_processes):
+                while processes:
+                    processes.pop().close()
 
-    def _call_method(self, method_name: str, *arguments: object, may_reuse: bool = True) -> object:
+    def _call_method(
+        self, method_name: str, *arguments: object, may_reuse: bool = True, keeps_process: bool = True
+    ) -> object:
         scope = _current_scope.get(None) or _CallScope()
-        process, is_new = self._acquire_process(scope, may_reuse)
-        is_loaded = not is_new
+        process = self._take_idle_process(scope) if may_reuse else None
+        is_loaded = process is not None
+        process = process or self._create_process()
         try:
-            if is_new:
-                self._run_call(process, Call(LOAD_METHOD_NAME, self._load_arguments, LOAD_TIMEOUT_S))
+            with _lock:
+                if scope.is_cancelled:
+                    raise asyncio.CancelledError
+                scope.process = process
+            if not is_loaded:
+                self._load_trainer(process)
                 is_loaded = True
             return self._run_call(process, Call(method_name, arguments, scope.timeout_s))
         finally:
             with _lock:
                 scope.process = None
-                if is_loaded and not self._is_closed:
+                if is_loaded and keeps_process and not self._is_closed.is_set():
                     self._idle_processes.append(process)
                 else:
                     process.close()
 
-    def _acquire_process(self, scope: _CallScope, may_reuse: bool) -> tuple[TrainerProcess, bool]:
-        """Return a running process, and whether it is new."""
+    def _take_idle_process(self, scope: _CallScope) -> TrainerProcess | None:
         with _lock:
             if scope.is_cancelled:
                 raise asyncio.CancelledError
-            while self._idle_processes and not self._idle_processes[-1].is_running:
-                self._idle_processes.pop().close()
-            is_new = not (may_reuse and self._idle_processes)
-            try:
-                scope.process = TrainerProcess() if is_new else self._idle_processes.pop()
-            except OSError as error:
-                raise TrainerError(f"cannot start trainer {self._settings.trainer}: {error}") from error
-            return scope.process, is_new
+            while self._idle_processes:
+                process = self._idle_processes.pop()
+                if process.is_running:
+                    return process
+                process.close()
+        return None
+
+    def _create_process(self) -> TrainerProcess:
+        code = self._code
+        try:
+            return TrainerProcess(code.sandbox is not None, code.uses_torch) if code else TrainerProcess()
+        except OSError as error:
+            raise TrainerError(f"cannot start trainer {self._settings.trainer}: {error}") from error
+
+    def _load_trainer(self, process: TrainerProcess) -> None:
+        code = self._code
+        directories = [code.directory.absolute()] if code else []
+        if code and code.sandbox is not None:
+            arguments = (code.sandbox, *directories, process.temporary_directory)
+            failure = process.run_call(Call(SANDBOX_METHOD_NAME, arguments, LOAD_TIMEOUT_S))
+            if isinstance(failure, Failure):
+                raise SandboxError(f"the sandbox of trainer {self._settings.trainer} {failure.cause}")
+        self._run_call(process, Call(LOAD_METHOD_NAME, (self._settings, *directories), LOAD_TIMEOUT_S))
 
     def _run_call(self, process: TrainerProcess, call: Call) -> object:
         result = process.run_call(call)
-        if isinstance(result, Failure):
-            # A file name that is not UTF-8 has lone surrogates, which neither CBOR nor JSON can encode.
-            texts = (result.cause, result.traceback)
-            cause, traceback = (text.encode(errors="backslashreplace").decode() for text in texts)
-            error = TrainerError(f"{call.method_name} of trainer {self._settings.trainer} {cause}")
-            error.add_note(traceback)
-            raise error
-        return result
+        if not isinstance(result, Failure):
+            return result
+        operation = "a trial job" if call.method_name == TRIAL_METHOD_NAME else call.method_name
+        subject = f"{operation} of trainer {self._settings.trainer}"
+        error = TrainerError(f"{subject} {result.cause}")
+        if result.missing_module:
+            error = MissingModuleError(f"{subject} imports {result.missing_module!r}, which is not installed")
+        error.add_note(result.traceback)
+        raise error
+
+
+def get_private_trainer(trainer: Trainer) -> Trainer:
+    """Return the trainer for true labels and what is fitted to them. No result of it may leave the farm.
+
+    A trainer can keep what it has seen, as in a cache or a running mean, so jobs never use these processes.
+    """
+    return cast(Trainer, trainer.private_trainer) if isinstance(trainer, IsolatedTrainer) else trainer
 
 
 @functools.cache

@@ -14,7 +14,7 @@ from joulefed.gateway.jobs.model_runner import ModelRunner
 from joulefed.gateway.jobs.screening import read_newest_rows
 from joulefed.gateway.store.placements import find_current_placement
 from joulefed.gateway.store.shown_models import ShownModels
-from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
+from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, get_private_trainer, run_in_trainer_thread
 from joulefed.learning.series import Readings
 from joulefed.protocol.messages import CatalogEntry
 from joulefed.protocol.models import DEFAULT_LABEL_KIND
@@ -60,9 +60,10 @@ class ModelForecaster:
         )
         readings = await asyncio.to_thread(self._read_newest_readings)
         now_s = int(wall_clock.get_unix_time())
-        arguments = (runner.trainer, model, runner.labels.farm.sensors, readings, now_s, corrections)
+        trainer = get_private_trainer(runner.trainer)  # The corrections are fitted to true labels.
+        arguments = (trainer, model, runner.labels.farm.sensors, readings, now_s, corrections)
         forecast = await run_in_trainer_thread(
-            DEFAULT_TIMEOUT_S, compute_forecast, *arguments, correction_errors, trainer=runner.trainer
+            DEFAULT_TIMEOUT_S, compute_forecast, *arguments, correction_errors, trainer=trainer
         )
         if errors := {plot.plot_id: plot.error for plot in forecast.plots if plot.error}:
             logger.warning("forecast_failed", model=runner.config.name, errors=errors)

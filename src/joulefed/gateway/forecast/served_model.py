@@ -19,7 +19,7 @@ from joulefed.gateway.jobs.screening import WindowCache
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.store.kept_versions import Selection
-from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
+from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, get_private_trainer, run_in_trainer_thread
 from joulefed.runtime.file_identity import is_file_copy, renew_identity_file
 
 REFIT_INTERVAL_S = 300.0  # Real seconds: new readings can cover more observations.
@@ -92,7 +92,7 @@ class ServedModel:
             return self._fitted
 
     def _fit_model(self, newest: CachedModel, farm: Farm, selection: Selection) -> FittedModel:
-        trainer = self._runner.trainer
+        trainer = get_private_trainer(self._runner.trainer)
         config = self._runner.config
         previous = self._versions
         with FarmStore(self._config.data_directory) as store:

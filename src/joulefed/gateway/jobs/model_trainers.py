@@ -7,7 +7,7 @@ from typing import cast
 from joulefed.errors import InputError, JoulefedError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.isolation.loading import is_in_directory, load_trainer
-from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, IsolatedTrainer, run_in_trainer_thread
+from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, IsolatedTrainer, TrainerCode, run_in_trainer_thread
 from joulefed.learning.trainer import Trainer, TrainerError
 from joulefed.protocol.models import ModelFault
 from joulefed.protocol.settings import ModelSettings
@@ -50,7 +50,7 @@ async def open_trainer(
                 trainer = load_trainer(settings)
             else:
                 isolated = stack.enter_context(
-                    closing(IsolatedTrainer(settings, config.get_trainer_directory()))
+                    closing(IsolatedTrainer(settings, TrainerCode(config.get_trainer_directory())))
                 )
                 await run_in_trainer_thread(DEFAULT_TIMEOUT_S, isolated.load_attributes, trainer=isolated)
                 # A first job that waited for the imports would be late, and lose the model's first round.
