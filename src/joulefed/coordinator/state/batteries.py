@@ -1,5 +1,7 @@
 """The state of a partition's batteries, for the operator. No I/O."""
 
+from itertools import chain
+
 import numpy as np
 
 from joulefed.coordinator.state.partition import Partition
@@ -35,21 +37,21 @@ def find_mqtt_sensors(partition: Partition, sensors: Indexes) -> Mask:
 def list_batteries(partition: Partition, query: BatteryQuery, now_s: float) -> BatteryList:
     """Return the batteries that will run out first. Only those are converted to objects."""
     table = partition.ledger.batteries
-    farms = [item for item in partition.registry.farms.items() if query.farm_id in (None, item[0])]
-    by_farm = [np.fromiter(farm.sensors.values(), np.int64) for _, farm in farms]
-    sensors = np.concatenate([np.empty(0, np.int64), *by_farm])
+    farms = list(partition.registry.select_farms(query.farm_id))
+    by_farm = [farm.sensors for _, farm in farms]
+    sensors = np.fromiter(chain.from_iterable(item.values() for item in by_farm), np.int64)
     starts = np.cumsum([0, *map(len, by_farm)])
     rows = np.flatnonzero((table.capacity_j[sensors] > 0) & ~find_mqtt_sensors(partition, sensors))
     days_left = _estimate_lifetimes(partition, sensors[rows], now_s)[1]
     keys = (_compute_charges(table, sensors[rows]), find_silent_sensors(partition, sensors[rows]), days_left)
     listed = np.sort(rows[np.lexsort(keys)[: query.limit]])
-    names = []
-    for (farm_id, farm), start, farm_rows in zip(
-        farms, starts, np.split(listed, listed.searchsorted(starts[1:])), strict=False
-    ):
-        if len(farm_rows):
-            sensor_ids = list(farm.sensors)
-            names += [(farm_id, sensor_ids[row]) for row in (farm_rows - start).tolist()]
+    farm_indexes = starts.searchsorted(listed, side="right") - 1
+    sensor_ids = {index: list(by_farm[index]) for index in set(farm_indexes.tolist())}
+    offsets = listed - starts[farm_indexes]
+    names = [
+        (farms[index][0], sensor_ids[index][offset])
+        for index, offset in zip(farm_indexes.tolist(), offsets.tolist(), strict=True)
+    ]
     return BatteryList(build_battery_statuses(partition, sensors[listed], names, now_s), len(rows))
 
 

@@ -1,7 +1,7 @@
 """The mapping from a partition's farm, gateway and sensor ids to the planner's dense indexes."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property, lru_cache
 from itertools import groupby
 from operator import attrgetter
@@ -119,6 +119,12 @@ class Registry(msgspec.Struct, dict=True):
     def list_active_gateways(self, revoked_serials: frozenset[str], now_s: float) -> list[RegisteredGateway]:
         gateways = (gateway for farm in self.farms.values() for gateway in farm.gateways.values())
         return [gateway for gateway in gateways if self.is_active(gateway, revoked_serials, now_s)]
+
+    def select_farms(self, farm_id: str | None) -> Iterable[tuple[str, RegisteredFarm]]:
+        """Return the id and the entry of `farm_id`, if it is registered; with None, of every farm."""
+        if farm_id is None:
+            return self.farms.items()
+        return [(farm_id, self.farms[farm_id])] if farm_id in self.farms else []
 
     def find_gateway(self, farm_id: str, gateway_id: str) -> RegisteredGateway | None:
         farm = self.farms.get(farm_id)
