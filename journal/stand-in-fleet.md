@@ -18,6 +18,8 @@ A side benefit: the end-to-end tests wrap the gateway's classes before calling t
 
 **Ports first.** The demo binds each gateway's port before forking and holds it. No address exchange is needed, and an outgoing connection cannot take the port during a scenario's outage.
 
+**A paused start.** The cluster starts with `start_paused`, and the demo resumes it once the fleet is up. Otherwise the first round would open without its devices.
+
 **Signals are recorded, not raised,** and checked between forks and by one task. A second Ctrl-C then cannot interrupt the clean-up.
 
 **Restarts.** At first a killed replica always stayed down. With one replica, or during start-up, when the start gate needs all three, the demo would only wait for a timeout. It now restarts a replica in exactly those cases, and when two are down.

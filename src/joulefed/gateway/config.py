@@ -154,7 +154,11 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     max_readings_bytes: Annotated[int, Meta(ge=1, le=MAX_READINGS_BYTES)] = 2**20
     readings_quota_bytes: Annotated[int, Meta(ge=MAX_READINGS_BYTES)] = 2**30
     time_scale: Positive = 1.0
+    # Receives the readings of sensors without joulefed firmware. Off by default, because it needs a broker.
+    # Set it if the farm has a LoRaWAN network server (journal/mqtt-sensors.md).
     mqtt: MqttSettings | None = None
+    # Publishes each plot's risk. Off by default, because any subscriber of the broker can then read it.
+    # Set it if the farm runs Home Assistant (journal/several-models-on-a-gateway.md).
     forecast_mqtt: ForecastMqttSettings | None = None
 
     def __post_init__(self) -> None:

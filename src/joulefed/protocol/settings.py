@@ -47,7 +47,9 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     """
 
     quorum: PositiveCount
-    min_quorum: PositiveCount | None = None  # Default: `quorum`.
+    # Lets a round open with a lower quorum while energy is short. Off by default, because such a version
+    # averages fewer updates. Set it for a solar fleet that loses rounds at night (journal/planner.md).
+    min_quorum: PositiveCount | None = None
     period_s: RoundDuration = 900.0
     deadline_s: RoundDuration = 600.0
     reserve_j: NonNegative = 2.0
@@ -62,7 +64,9 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     link_bps: Positive = 1e9  # Of each replica's network link. Large batches are spread out to fit it.
     # Of a custom model: after this many versions without a lower validation loss, it returns to the best.
     rest_after_versions: PositiveCount = 6
-    force_rounds: bool = False  # Train from the newest version in every period, whatever its validation.
+    # Trains from the newest version in every period, whatever its validation. Off by default, because that
+    # spends energy on a model that overfits. Set it if a program needs every version (journal/validation.md).
+    force_rounds: bool = False
     hyperparameters: Hyperparameters = msgspec.field(default_factory=dict)  # For a custom trainer.
     priority: Annotated[int, Meta(ge=-100, le=100)] = 0  # The model with the highest gets scarce energy.
     training_period_s: RoundDuration | None = None  # Between two versions of the model. Default: `period_s`.
