@@ -55,8 +55,7 @@ class ClientConfig(Settings, frozen=True, kw_only=True):
     @property
     def seed_membership(self) -> Membership:
         """Generation 0, which holds until the cluster's replicas or partitions change."""
-        members = tuple(map(Member, self.replicas))
-        return Membership(partition_count=self.partition_count, members=members, groups=self.groups or ())
+        return build_seed_membership(self.partition_count, self.replicas, self.groups)
 
     @property
     def all_replicas(self) -> list[ReplicaAddress]:
@@ -74,6 +73,8 @@ class ReplicaConfig(ClientConfig, frozen=True, kw_only=True):
     data_directory: Path
     round: RoundSettings
     model: ModelSettings = ModelSettings()
+    # Lets a program connect its fleet before the first round. Off by default, because no round then opens
+    # until `joulefed resume`. Set it for a demo or a measurement (journal/stand-in-fleet.md).
     start_paused: bool = False
     listen_host: str | None = None  # Default: the advertised host.
     etcd_executable: Path | None = None  # Default: `etcd` on PATH.
@@ -117,6 +118,14 @@ class ConfigKind(msgspec.Struct):
     name: str | None = None  # Set for a replica.
     gateway_id: str | None = None
     farm_id: str = ""
+
+
+def build_seed_membership(
+    partition_count: int, replicas: tuple[ReplicaAddress, ...], groups: tuple[Group, ...] | None
+) -> Membership:
+    """Return generation 0 from the fields of a configuration. `get_seed_fields` is the inverse."""
+    members = tuple(map(Member, replicas))
+    return Membership(partition_count=partition_count, members=members, groups=groups or ())
 
 
 def get_seed_fields(membership: Membership) -> dict[str, Any]:

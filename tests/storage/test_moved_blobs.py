@@ -7,17 +7,15 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from joulefed.config import ReplicaAddress, ReplicaConfig
+from joulefed.config import ReplicaAddress
 from joulefed.deployment.certificates import Authority
 from joulefed.deployment.ports import reserve_ports
 from joulefed.errors import UnavailableError
-from joulefed.protocol.identity import Role
 from joulefed.protocol.membership import Group, Member, Membership, Move
-from joulefed.protocol.settings import RoundSettings
 from joulefed.storage.peer_api import CLUSTER_HEADER
 from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
-from tests.storage.test_replication import HOST, Replica, store_blob
+from tests.storage.test_replication import HOST, Replica, build_replica_config, store_blob
 from tests.support.waiting import wait_until
 
 
@@ -37,15 +35,7 @@ async def start_replicas(tmp_path, monkeypatch):
             membership = replace(membership, groups=(Group("target", addresses[3:], ()),), moves=(move,))
         replicas = []
         for address, cluster_id in zip(addresses, cluster_ids, strict=True):
-            directory = tmp_path / address.name
-            config = ReplicaConfig(
-                name=address.name,
-                partition_count=1,
-                replicas=addresses,
-                tls=authority.issue_certificate(directory, Role.REPLICA, address.name, host=HOST),
-                data_directory=directory / "data",
-                round=RoundSettings(quorum=1),
-            )
+            config = build_replica_config(tmp_path / address.name, authority, addresses, 1)
             replicas.append(replica := Replica(config))
             stack.push_async_callback(replica.session.close)
             replica.session.headers[CLUSTER_HEADER] = cluster_id

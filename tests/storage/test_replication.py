@@ -100,15 +100,7 @@ async def replicas(tmp_path: Path, monkeypatch) -> AsyncIterator[list[Replica]]:
         )
         started = []
         for address in addresses:
-            directory = tmp_path / address.name
-            config = ReplicaConfig(
-                name=address.name,
-                partition_count=2,
-                replicas=addresses,
-                tls=authority.issue_certificate(directory, Role.REPLICA, address.name, host=HOST),
-                data_directory=directory / "data",
-                round=RoundSettings(quorum=1),
-            )
+            config = build_replica_config(tmp_path / address.name, authority, addresses, 2)
             started.append(Replica(config))
             await started[-1].start()
         yield started
@@ -120,6 +112,18 @@ async def replicas(tmp_path: Path, monkeypatch) -> AsyncIterator[list[Replica]]:
 
 
 wait_until = partial(waiting.wait_until, timeout_s=30)
+
+
+def build_replica_config(directory, authority, addresses, partition_count):
+    """Return the configuration of the replica that has the name of `directory`."""
+    return ReplicaConfig(
+        name=directory.name,
+        partition_count=partition_count,
+        replicas=addresses,
+        tls=authority.issue_certificate(directory, Role.REPLICA, directory.name, host=HOST),
+        data_directory=directory / "data",
+        round=RoundSettings(quorum=1),
+    )
 
 
 def store_blob(holders: list[Replica], round_id: int, data: bytes, kind=BlobKind.SEGMENT) -> BlobRef:

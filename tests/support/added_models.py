@@ -8,28 +8,20 @@ from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.learning.trainer import Evaluation, TrainedSlice
 from joulefed.protocol.messages import CatalogEntry, Declare
 from joulefed.protocol.settings import ModelLayout
+from tests.support.dense_trainer import DenseTrainer
 from tests.support.waiting import wait_until
 
 MODULE_NAME = "added_models"
 LAYOUT = ModelLayout(2, 8)
 
 
-class HumidityTrainer:
+class HumidityTrainer(DenseTrainer):
     """Its update shows what it got: the channel count, the mean reading, and the first labels."""
 
     channel_names = ("humidity_percent",)
     history_s = 3600
     observation_range = (0.0, 1.0)
     accepts_randomized_labels = True
-
-    def __init__(self, layout):
-        self.layout = layout
-
-    def initialize_weights(self):
-        return np.zeros((self.layout.block_count, self.layout.block_size), np.float32)
-
-    def choose_blocks(self, attributes, max_block_count):
-        return np.arange(self.layout.block_count, dtype=np.uint32)
 
     def train_slice(self, model_slice, readings, observations):
         model_slice.values[0, :2] += (readings.values.shape[1], readings.values.mean() / 100)

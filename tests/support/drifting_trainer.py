@@ -4,13 +4,14 @@ import numpy as np
 
 from joulefed.learning.trainer import Evaluation, TrainedSlice
 from joulefed.protocol.settings import ModelSettings
+from tests.support.dense_trainer import DenseTrainer
 
 DRIFTING_MODEL = ModelSettings(
     trainer="tests.support.drifting_trainer:DriftingTrainer", parameter_count=16, block_size=4
 )
 
 
-class DriftingTrainer:
+class DriftingTrainer(DenseTrainer):
     """Its second weight becomes the id of the last round, divided by 64."""
 
     channel_names = ("temperature_c", "humidity_percent")
@@ -19,15 +20,6 @@ class DriftingTrainer:
     accepts_randomized_labels = True
     hyperparameter_defaults = {"step": 0.125}  # noqa: RUF012
     metric_ranges = {"mean_risk": (0.0, 1.0)}  # noqa: RUF012
-
-    def __init__(self, layout):
-        self._shape = (layout.block_count, layout.block_size)
-
-    def initialize_weights(self):
-        return np.zeros(self._shape, np.float32)
-
-    def choose_blocks(self, attributes, max_block_count):
-        return np.arange(self._shape[0], dtype=np.uint32)
 
     def train_slice(self, model_slice, readings, observations, context):
         model_slice.values[0, 0] += context.hyperparameters["step"]

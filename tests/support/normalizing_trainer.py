@@ -4,6 +4,7 @@ import numpy as np
 
 from joulefed.learning.trainer import Evaluation, TrainedSlice
 from joulefed.modelfile import split_tensors
+from tests.support.dense_trainer import DenseTrainer
 
 INITIAL_TENSORS = {
     "linear.weight": np.zeros((300, 512), np.float32),  # Two chunks.
@@ -17,22 +18,13 @@ STEP_COUNT = 6
 WEIGHT_CHANGE = 0.001
 
 
-class NormalizingTrainer:
+class NormalizingTrainer(DenseTrainer):
     """Each job halves the variances."""
 
     channel_names = ("temperature_c", "humidity_percent")
     history_s = 3600
     observation_range = (0.0, 1.0)
     accepts_randomized_labels = True
-
-    def __init__(self, layout):
-        self._layout = layout
-
-    def initialize_weights(self):
-        return np.zeros((self._layout.block_count, self._layout.block_size), np.float32)
-
-    def choose_blocks(self, attributes, max_block_count):
-        return np.arange(self._layout.block_count, dtype=np.uint32)
 
     def train_slice(self, model_slice, readings, observations):
         tensors = split_tensors(model_slice.values, SHAPES)

@@ -4,6 +4,7 @@ import numpy as np
 
 from joulefed.learning.trainer import Evaluation, TrainedSlice
 from joulefed.modelfile import split_tensors
+from tests.support.dense_trainer import DenseTrainer
 
 SHAPES = {"0.weight": (5, 2), "0.bias": (5,), "2.weight": (1, 5), "2.bias": (1,)}
 
@@ -17,19 +18,10 @@ def select_inputs(readings, times_s):
     return readings.values[readings.times_s.searchsorted(times_s, side="right") - 1]
 
 
-class TwoLayerTrainer:
+class TwoLayerTrainer(DenseTrainer):
     channel_names = ("x", "y")
     history_s = 3600
     observation_range = (-2.0, 2.0)
-
-    def __init__(self, layout):
-        self._shape = (layout.block_count, layout.block_size)
-
-    def initialize_weights(self):
-        return np.zeros(self._shape, np.float32)
-
-    def choose_blocks(self, attributes, max_block_count):
-        return np.arange(self._shape[0], dtype=np.uint32)
 
     def train_slice(self, model_slice, readings, observations):
         values, inputs = model_slice.values.copy(), select_inputs(readings, observations.times_s)

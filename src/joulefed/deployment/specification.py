@@ -6,7 +6,7 @@ import re
 from collections.abc import Sequence
 from urllib.parse import urlsplit
 
-from joulefed.config import ReplicaAddress
+from joulefed.config import ReplicaAddress, build_seed_membership
 from joulefed.deployment.placement import count_groups
 from joulefed.errors import InputError, translate_errors
 from joulefed.protocol.membership import (
@@ -14,7 +14,6 @@ from joulefed.protocol.membership import (
     MAX_PARTITION_COUNT,
     REPLICA_NAME_PATTERN,
     Group,
-    Member,
     Membership,
     PartitionCount,
     check_addresses,
@@ -46,8 +45,7 @@ class ClusterSpecification(Settings, frozen=True, kw_only=True):
 
     @property
     def membership(self) -> Membership:
-        members = tuple(map(Member, self.replicas))
-        return Membership(partition_count=self.partition_count, members=members, groups=self.groups or ())
+        return build_seed_membership(self.partition_count, self.replicas, self.groups)
 
     @property
     def all_replicas(self) -> list[ReplicaAddress]:

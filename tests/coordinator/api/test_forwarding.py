@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.client.gateway import GatewayClient
-from joulefed.client.operator import OperatorClient
 from joulefed.client.stream import Stream
 from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY
 from joulefed.deployment.certificates import get_serial
@@ -19,26 +18,12 @@ from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.streams import PEER_PROTOCOL_NAME, ForwardedRequest
 from joulefed.supervisor.certificate_files import load_certificates
 from joulefed.tls import create_client_context
-from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
+from tests.support.live_cluster import connect_gateway, publish_round
 from tests.support.messages import CONNECT
 
 
 class PeerStream(Stream):
     protocol_name = PEER_PROTOCOL_NAME
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    with create_cluster(tmp_path_factory.mktemp("cluster"), failover_timeout_s=4.0) as local_cluster:
-        local_cluster.start()
-        yield local_cluster
-
-
-@pytest.fixture
-async def operator(cluster):
-    async with OperatorClient(cluster.client_config, timeout_s=60) as client:
-        await client.wait_until_ready(120)
-        yield client
 
 
 @pytest.fixture

@@ -6,27 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.client.gateway import RequestRejectedError
-from joulefed.client.operator import OperatorClient
 from joulefed.client.transport import GatewayTransport
 from joulefed.protocol import uploads
 from joulefed.protocol.messages import Accepted, Batch, RequestUpload
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason, RoundPhase, UploadAction
-from tests.support.live_cluster import connect_gateway, create_cluster, prepare_batch, wait_for_phase
+from tests.support.live_cluster import connect_gateway, prepare_batch, wait_for_phase
 from tests.support.messages import build_constant_batch
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    with create_cluster(tmp_path_factory.mktemp("cluster"), failover_timeout_s=4.0) as local_cluster:
-        local_cluster.start()
-        yield local_cluster
-
-
-@pytest.fixture
-async def operator(cluster):
-    async with OperatorClient(cluster.client_config, timeout_s=60) as client:
-        await client.wait_until_ready(120)
-        yield client
 
 
 @pytest.fixture
