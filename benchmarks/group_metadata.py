@@ -36,7 +36,7 @@ from joulefed.deployment import placement
 from joulefed.deployment.local import LocalCluster
 from joulefed.errors import UnavailableError
 from joulefed.planner.types import PartitionForecast
-from joulefed.protocol.codec import rank_replicas
+from joulefed.protocol.codec import rank_owners
 from joulefed.protocol.membership import Membership
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import RoundSettings
@@ -149,12 +149,7 @@ async def measure_metadata(options: argparse.Namespace) -> dict:
                 process_count += 1
                 stores.append(open_etcd_store(config, membership))
                 tracker = ViewTracker(stores[-1], await retry_until_available(stores[-1].read_snapshot), 1.0)
-                names = membership.select_partition(partitions[0]).owner_names
-                owned = [
-                    index
-                    for index in partitions
-                    if rank_replicas(names, index, options.partitions)[0] == config.name
-                ]
+                owned = [index for index in partitions if rank_owners(membership, index)[0] == config.name]
                 if owned:
                     tracker.build_liveness_record = build_liveness_record(
                         config.name, partitions[0], owned

@@ -14,6 +14,7 @@ from joulefed.clock import Clock
 from joulefed.config import ClientConfig
 from joulefed.errors import JoulefedError
 from joulefed.learning.farm_weights import PartitionSums
+from joulefed.membership_cache import MembershipCache
 from joulefed.protocol import messages
 from joulefed.protocol.codec import compute_batch_digest
 from joulefed.protocol.messages import GatewayProfile, RoundStatus
@@ -27,7 +28,7 @@ REPLY_TIMEOUT_S = 60.0  # For requests that are not retried.
 
 
 def get_preferred_owner_url(config: ClientConfig, farm_id: str) -> str:
-    return next(iter(rank_worker_urls(config.seed_membership, farm_id).values()))
+    return next(iter(rank_worker_urls(MembershipCache(config).membership, farm_id).values()))
 
 
 class GeneratedGateway(ScriptedGateway):

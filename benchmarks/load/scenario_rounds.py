@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from joulefed.archive.reader import explain_round
 from joulefed.deployment.specification import choose_batch_interval
-from joulefed.protocol.codec import rank_replicas
+from joulefed.protocol.codec import rank_owners
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.simulation.experiment import run_policy
@@ -155,10 +155,7 @@ async def _wait_for_recovery(testbed: Testbed, reconnection_s: float) -> None:
     while True:
         owners = (await testbed.operator.get_status(include_replicas=False)).owners
         membership = testbed.operator.membership
-        if all(
-            owner == rank_replicas(membership.select_partition(index).owner_names, index, len(owners))[0]
-            for index, owner in enumerate(owners)
-        ):
+        if all(owner == rank_owners(membership, index)[0] for index, owner in enumerate(owners)):
             return await asyncio.sleep(reconnection_s)
         await asyncio.sleep(0.5)
 

@@ -17,11 +17,11 @@ from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
-from joulefed.config import ClientConfig, ReplicaConfig, get_gateway_seed_fields, load_config, save_config
+from joulefed.config import ClientConfig, ReplicaConfig, load_config, save_config
 from joulefed.coordinator.state.scheduling import choose_commit_interval
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.certificates import Authority
-from joulefed.deployment.local import LocalCluster
+from joulefed.deployment.local import LocalCluster, create_gateway_config
 from joulefed.deployment.specification import ClusterSpecification
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol.identity import Role
@@ -256,7 +256,7 @@ def _issue_gateway_config(
     files = _load_authority(authority_directory).issue_certificate(
         output_directory / farm_id / gateway_id, Role.GATEWAY, gateway_id, farm_id=farm_id
     )
-    return ClientConfig(**get_gateway_seed_fields(config.seed_membership, farm_id), tls=files)
+    return create_gateway_config(config.seed_membership, farm_id, files)
 
 
 def write_remote_bundles(directory: Path, specification: ClusterSpecification) -> dict[str, str]:

@@ -18,6 +18,8 @@ from joulefed.runtime.output_files import write_output_file
 
 CACHE_FILE_NAME = "members.json"
 MAX_FILE_BYTES = 2**20
+# If these are empty, the digest equals that of release 0.4.0.
+OPTIONAL_FIELD_NAMES = ("groups", "moves", "preferred_names")
 ConfigT = TypeVar("ConfigT", bound=ClientConfig)
 
 
@@ -88,8 +90,7 @@ class MembershipCache:
 
     def _build_file(self, membership: Membership) -> _CacheFile:
         fields = msgspec.to_builtins(membership, order="deterministic")
-        if not membership.groups:  # The digest then equals that of release 0.4.0.
-            del fields["groups"], fields["moves"]
+        fields = {name: value for name, value in fields.items() if value or name not in OPTIONAL_FIELD_NAMES}
         full_digest = blake3(msgspec.json.encode(fields)).hexdigest()
         return _CacheFile(membership, self._compute_digest(membership), full_digest)
 

@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from joulefed.client.gateway import rank_worker_urls
 from joulefed.config import ReplicaConfig, load_config
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.placement import place_replicas
@@ -16,7 +17,7 @@ from joulefed.deployment.specification import choose_partition_count
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.membership_cache import MembershipCache
-from joulefed.protocol.codec import compute_partition, rank_replicas, select_farm_members
+from joulefed.protocol.codec import compute_partition, rank_owners, select_farm_members
 from joulefed.protocol.membership import Group, ReplicaAddress, check_groups, is_majority
 from tests.support.in_process_cli import run_for_json
 
@@ -53,14 +54,30 @@ def test_no_lost_zone_takes_a_majority_and_no_lost_group_takes_the_voters(zone_c
 def test_replicas_own_and_store_even_shares(replica_count, sensor_count):
     partition_count = choose_partition_count(sensor_count, replica_count)
     membership, _ = place_in_zones([None] * replica_count, partition_count)
-    owned_counts = Counter(
-        rank_replicas(membership.select_partition(index).owner_names, index, partition_count)[0]
-        for index in range(1, partition_count)
-    )
+    owned_counts = Counter(rank_owners(membership, index)[0] for index in range(1, partition_count))
     owned_count = partition_count // replica_count
     assert sorted(owned_counts.values()) == [owned_count - 1] + [owned_count] * (replica_count - 1)
     stored_counts = [len(membership.list_partitions(member.name)) for member in membership.all_members]
     assert max(stored_counts) <= 1.17 * 3 * owned_count
+
+
+@pytest.mark.parametrize("replica_count", [7, 8, 13, 29])
+@pytest.mark.parametrize("split_factor", [1, 2])
+def test_spares_own_an_even_share_and_their_gateways_know_it(replica_count, split_factor):
+    membership, _ = place_in_zones([None] * replica_count)
+    membership = membership.build_split(min(split_factor, 64 // (2 * replica_count)) * 2 * replica_count)
+    rankings = [rank_owners(membership, index) for index in range(membership.partition_count)]
+    owned_counts = Counter(ranking[0] for ranking in rankings)
+    assert list(owned_counts.values()) == [membership.partition_count // replica_count] * replica_count
+    for farm_id in map(str, range(200)):
+        ranking = rankings[compute_partition(farm_id, membership.partition_count)]
+        assert list(rank_worker_urls(select_farm_members(membership, farm_id), farm_id)) == ranking
+
+
+def test_the_first_copies_of_a_spare_spread_over_the_other_voters():
+    membership, _ = place_in_zones("abcabca")
+    holders = [name for index in (0, 1) for name in rank_owners(membership, index)[1:3]]
+    assert sorted([*holders, *membership.spare_names]) == membership.owner_names
 
 
 def test_up_to_five_replicas_store_everything():

@@ -17,7 +17,7 @@ from joulefed.config import ClientConfig, TlsFiles
 from joulefed.errors import JoulefedError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol import messages
-from joulefed.protocol.codec import compute_partition, encode_message, rank_replicas
+from joulefed.protocol.codec import compute_partition, encode_message, rank_owners
 from joulefed.protocol.membership import Membership
 from joulefed.protocol.messages import Reply, Request, Retry
 from joulefed.protocol.outcomes import ErrorCode, RetryCause, UploadAction
@@ -49,10 +49,9 @@ class RequestRejectedError(JoulefedError):
 def rank_worker_urls(membership: Membership, farm_id: str) -> dict[str, str]:
     """Return the URL of the farm's worker on each replica, by name, the preferred owner's first."""
     partition = compute_partition(farm_id, membership.partition_count)
-    membership = membership.select_partition(partition)
-    urls = {replica.name: replica.get_worker_url(partition) for replica in membership.addresses}
-    ranking = rank_replicas(membership.owner_names, partition, membership.partition_count)
-    return {name: urls[name] for name in ranking} | urls
+    addresses = membership.select_partition(partition).addresses
+    urls = {replica.name: replica.get_worker_url(partition) for replica in addresses}
+    return {name: urls[name] for name in rank_owners(membership, partition)} | urls
 
 
 class GatewayClient(AsyncClosable, StreamObserver):

@@ -15,6 +15,7 @@ from joulefed.config import (
     ClientConfig,
     ReplicaAddress,
     ReplicaConfig,
+    TlsFiles,
     get_gateway_seed_fields,
     get_seed_fields,
     save_config,
@@ -24,8 +25,9 @@ from joulefed.deployment.placement import place_replicas
 from joulefed.deployment.ports import reserve_ports
 from joulefed.errors import InputError, JoulefedError
 from joulefed.membership_cache import MembershipCache
+from joulefed.protocol.codec import select_farm_members
 from joulefed.protocol.identity import Role
-from joulefed.protocol.membership import MAX_MACHINE_COUNT
+from joulefed.protocol.membership import MAX_MACHINE_COUNT, Membership
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.supervisor.bootstrap import bootstrap_replica
 from joulefed.supervisor.directory_lock import lock_data_directory
@@ -33,6 +35,15 @@ from joulefed.supervisor.directory_lock import lock_data_directory
 LOOPBACK_HOST = "127.0.0.1"
 STOP_TIMEOUT_S = 10.0
 KILL_TIMEOUT_S = 60.0
+
+
+def create_gateway_config(membership: Membership, farm_id: str, tls: TlsFiles) -> ClientConfig:
+    """Also store the farm's member list beside the certificate, if only that names the preferred owner."""
+    config = ClientConfig(**get_gateway_seed_fields(membership, farm_id), tls=tls)
+    farm_members = select_farm_members(membership, farm_id)
+    if farm_members.preferred_names:
+        MembershipCache(config).replace_seeds(farm_members)
+    return config
 
 
 class LocalCluster:
@@ -109,7 +120,7 @@ class LocalCluster:
         output_directory = self.directory / "clients" / uuid4().hex
         tls = self.authority.issue_certificate(output_directory, role, name, farm_id=farm_id)
         if farm_id:
-            return ClientConfig(**get_gateway_seed_fields(self.seed_membership, farm_id), tls=tls)
+            return create_gateway_config(self.seed_membership, farm_id, tls)
         return ClientConfig(**get_seed_fields(self.seed_membership), tls=tls)
 
     def issue_gateway_config(self, farm_id: str, gateway_id: str) -> ClientConfig:

@@ -42,18 +42,21 @@ def place_replicas(
         )
     # Without zones, each replica counts as a zone of its own.
     zone_by_replica = {address: zones.get(address.name, address.name) for address in replicas}
+    spare_count = len(replicas) - GROUP_SIZE * group_count
+    # The spares own the partitions before these, which the voters store.
+    partitions = range(max(partition_count * spare_count // len(replicas), 1), partition_count)
     groups = tuple(
-        Group(f"group-{index + 1}", addresses, _list_partitions(index, group_count, partition_count))
+        Group(f"group-{index + 1}", addresses, _select_partitions(partitions, index, group_count))
         for index, addresses in enumerate(_form_groups(zone_by_replica, group_count))
     )
     voters = _choose_voters(zone_by_replica, groups)
     return Membership(partition_count=partition_count, members=tuple(map(Member, voters)), groups=groups)
 
 
-def _list_partitions(index: int, group_count: int, partition_count: int) -> tuple[int, ...]:
+def _select_partitions(partitions: range, index: int, group_count: int) -> tuple[int, ...]:
     """A group's partitions are consecutive, so that `rank_replicas` spreads their owners evenly."""
-    bounds = [1 + number * (partition_count - 1) // group_count for number in (index, index + 1)]
-    return tuple(range(*bounds))
+    start, stop = (number * len(partitions) // group_count for number in (index, index + 1))
+    return tuple(partitions[start:stop])
 
 
 def _form_groups(zones: Mapping[ReplicaAddress, str], group_count: int) -> list[tuple[ReplicaAddress, ...]]:

@@ -10,7 +10,6 @@ from joulefed.config import ReplicaAddress, build_seed_membership
 from joulefed.deployment.placement import count_groups
 from joulefed.errors import InputError, translate_errors
 from joulefed.protocol.membership import (
-    GROUP_SIZE,
     MAX_PARTITION_COUNT,
     REPLICA_NAME_PATTERN,
     Group,
@@ -58,10 +57,9 @@ def choose_partition_count(sensor_count: int, replica_count: int = 3, dense_para
     One process decodes a partition's batches, so a dense model gets several (journal/dense-coding.md).
     """
     count = math.ceil(sensor_count / SENSORS_PER_PARTITION)
-    grouped_count = GROUP_SIZE * count_groups(replica_count)
-    if grouped_count:  # Each replica of a group owns the same number.
-        owned_count = max(math.ceil(count / grouped_count), MIN_PARTITIONS_PER_REPLICA)
-        return grouped_count * min(owned_count, MAX_PARTITION_COUNT // grouped_count)
+    if count_groups(replica_count):  # Each replica owns the same number.
+        owned_count = max(math.ceil(count / replica_count), MIN_PARTITIONS_PER_REPLICA)
+        return replica_count * min(owned_count, MAX_PARTITION_COUNT // replica_count)
     if sensor_count * dense_parameter_count >= MIN_SHARED_VALUE_COUNT:
         count = max(count, min(replica_count, 3))
     if replica_count > 3 and count > 1:

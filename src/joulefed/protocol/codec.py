@@ -54,15 +54,33 @@ def select_farm_members(membership: Membership, farm_id: str) -> Membership:
     voters = [address for address in membership.addresses if address.name not in names]
     members += [Member(address, MemberState.REGISTERED) for address in voters[:GROUP_SIZE]]
     return Membership(
-        generation=membership.generation, partition_count=membership.partition_count, members=tuple(members)
+        generation=membership.generation,
+        partition_count=membership.partition_count,
+        members=tuple(members),
+        preferred_names=replicas.preferred_names,
     )
 
 
-def rank_replicas(replica_names: Sequence[str], partition: int, partition_count: int) -> list[str]:
+def rank_owners(membership: Membership, partition: int) -> list[str]:
+    """Return `rank_replicas` of those that may own `partition`."""
+    replicas = membership.select_partition(partition)
+    return rank_replicas(replicas.owner_names, partition, replicas.partition_count, replicas.preferred_names)
+
+
+def rank_replicas(
+    replica_names: Sequence[str], partition: int, partition_count: int, preferred_names: Sequence[str] = ()
+) -> list[str]:
     """Return the preferred owners in order.
 
     Partitions are assigned round-robin. So are a failed replica's, starting with the least loaded survivors.
+    With `preferred_names`, only those come first, and each one's next partition has its copies elsewhere.
     """
+    preferred_names = [name for name in preferred_names if name in replica_names]
+    if 0 < len(preferred_names) < len(replica_names):
+        turn, first = divmod(partition, len(preferred_names))
+        successors = sorted(set(replica_names) - {preferred_names[first]})
+        start = (first + turn * (len(replica_names) // 2)) % len(successors)
+        return [preferred_names[first], *successors[start:], *successors[:start]]
     names, count = sorted(replica_names), len(replica_names)
     turn, first = divmod(partition, count)
     others = [(first + offset) % count for offset in range(1, count)]

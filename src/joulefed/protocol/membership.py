@@ -123,6 +123,7 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
     revision_offset: Counter = 0  # The last revision of the SQLite store from which etcd was filled.
     groups: tuple[Group, ...] = ()
     moves: tuple[Move, ...] = ()  # Only the first is in progress.
+    preferred_names: tuple[Name, ...] = ()  # Only in the list of a partition of the voters: the spares.
 
     @property
     def all_members(self) -> tuple[Member, ...]:
@@ -146,6 +147,12 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
     def owner_names(self) -> list[str]:
         """Of the members that may take a partition. There is at least one."""
         return sorted(self.select_names(MemberState.ACTIVE, MemberState.HANDING_OVER))
+
+    @property
+    def spare_names(self) -> tuple[str, ...]:
+        """Of the active voters that have no partition of a group. They own the voters' partitions."""
+        grouped_names = {name for group in self.groups if group.partitions for name in group.replica_names}
+        return tuple(name for name in self.owner_names if name not in grouped_names) if grouped_names else ()
 
     @property
     def storage_lists(self) -> tuple[frozenset[str], frozenset[str]]:
@@ -257,7 +264,9 @@ def _select_partition(membership: Membership, partition: int) -> Membership:
         states |= {address: joining_state for address in target if address not in source}
         if move.is_copying:
             states |= {address: MemberState.HANDING_OVER for address in source if address not in target}
-    return replace(membership, members=tuple(starmap(Member, states.items())), groups=(), moves=())
+    members = tuple(starmap(Member, states.items()))
+    preferred_names = membership.spare_names if group is None else ()
+    return replace(membership, members=members, groups=(), moves=(), preferred_names=preferred_names)
 
 
 def check_groups(groups: Sequence[Group], voters: Sequence[ReplicaAddress], partition_count: int) -> None:

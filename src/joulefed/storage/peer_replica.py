@@ -167,6 +167,7 @@ class PeerSet:
                 sorted(frozenset.union(*membership.storage_lists)),
                 self._partition,
                 membership.partition_count,
+                membership.preferred_names,
             )
             self._generation = membership.generation
             self._peers = [

@@ -54,13 +54,14 @@ def _divide_partitions(
 ) -> list[list[int]]:
     """Balance the processes of one group, with all replicas up and after any peer has failed."""
     process_count = min(config.worker_process_count or count_cores(), len(partitions))
-    names = sorted({config.name, *membership.select_partition(partitions[0]).owner_names})
+    replicas = membership.select_partition(partitions[0])
+    names = sorted({config.name, *replicas.owner_names})
     move = membership.find_move(partitions[0])
-    if move is not None and config.name not in membership.select_partition(partitions[0]).owner_names:
+    if move is not None and config.name not in replicas.owner_names:
         names = sorted(address.name for address in membership.list_target_replicas(move))
 
     def get_succession(partition: int) -> tuple[int, str]:
-        ranking = rank_replicas(names, partition, membership.partition_count)
+        ranking = rank_replicas(names, partition, membership.partition_count, replicas.preferred_names)
         return ranking.index(config.name), ranking[0]
 
     partitions = sorted(partitions, key=get_succession)

@@ -149,5 +149,8 @@ class TakeoverPolicy(NamedTuple):
         )
 
     def _rank_owners(self, view: View, owner_names: list[str]) -> list[str]:
-        ranking = rank_replicas(owner_names, self.partition, len(view.heads))
+        preferred_names = (
+            view.membership.select_partition(self.partition).preferred_names if view.membership else ()
+        )
+        ranking = rank_replicas(owner_names, self.partition, len(view.heads), preferred_names)
         return move_slow_to_end(ranking, view.slow_replicas)

@@ -102,12 +102,16 @@ class PartitionOwner:
     def compute_link_share(self) -> float:
         """Return the part of this replica's link that is for the partition's batches.
 
-        The replica also receives copies from its peers, as many as it sends them for a majority.
+        The replica also receives copies from its peers, as many as it sends them for a majority. One of few
+        spares receives fewer, so the copies that it sends are its limit.
         """
         view = self._tracker.view
         membership = (view.membership or self._config.seed_membership).select_partition(self.partition.index)
         owned_count = max(sum(head.owner == self._config.name for head in view.heads), 1)
-        return 1 / (count_copies(len(membership.owner_names)) * owned_count)
+        copy_count = count_copies(len(membership.owner_names))
+        if self._config.name in membership.preferred_names and len(membership.preferred_names) < copy_count:
+            copy_count -= 1
+        return 1 / (copy_count * owned_count)
 
     @property
     def commit_interval_s(self) -> float:
