@@ -105,6 +105,7 @@ Add any other new entry to a list below; `tests/test_docs.py` checks that.
 - [Dense updates stay in bounded memory](dense-updates-in-memory.md)
 - [Several models on a gateway](several-models-on-a-gateway.md)
 - [Running a user's trainer](trainer-isolation.md)
+- [Delivering trainers](trainer-delivery.md)
 - [The gateway's store of readings](readings-store.md)
 - [Damage to a gateway's files](gateway-file-damage.md)
 - [The time of day on a gateway](gateway-clock.md)

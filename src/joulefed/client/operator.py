@@ -23,6 +23,7 @@ from joulefed.protocol.endpoints import Endpoint, ParametersT, ResultT
 from joulefed.protocol.membership import Membership, MemberState, ReplicaAddress
 from joulefed.protocol.models import DEFAULT_MODEL_NAME, Trial
 from joulefed.protocol.operator import ClusterStatus, Parameters
+from joulefed.protocol.packages import SignedPackage
 from joulefed.protocol.settings import ModelLayout
 from joulefed.runtime.closing import AsyncClosable
 from joulefed.runtime.http import create_session
@@ -361,6 +362,9 @@ class OperatorClient(AsyncClosable):
     async def add_model(self, model: operator.NewModel) -> ClusterStatus:
         """`joulefed.deployment.new_model.build_new_model` makes `model` from a trainer."""
         return await self.call_endpoint(endpoints.ADD_MODEL, model)
+
+    async def replace_signature(self, name: str, package: SignedPackage) -> ClusterStatus:
+        return await self.call_endpoint(endpoints.SIGN, operator.NewSignature(name, package))
 
     async def set_trial(self, name: str, trial: Trial | None = None) -> ClusterStatus:
         return await self.call_endpoint(endpoints.TRIAL, operator.TrialChoice(name, trial))

@@ -221,7 +221,7 @@ def _list_previous_records(directory: Path) -> list[BlobRef]:
 
 
 async def _copy_history(read_blob: BlobReader, view: View, directory: Path) -> set[BlobRef]:
-    """Copy each record and unpruned model of which `directory` has no intact copy. Return the records."""
+    """Copy each record, unpruned version and package that `directory` lacks intact. Return the records."""
     store = LocalBlobStore(directory, 0)
 
     async def copy_blob(ref: BlobRef) -> bytes:
@@ -254,4 +254,6 @@ async def _copy_history(read_blob: BlobReader, view: View, directory: Path) -> s
     for model_id, model in view.control.models.items():
         if model.first_blob is not None:
             await copy_version(model_id, model.first_blob)
+        if model.package_blob is not None and not model.is_deleted:
+            await copy_blob(model.package_blob)
     return record_refs

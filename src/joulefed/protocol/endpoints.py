@@ -55,6 +55,7 @@ RESUME = Endpoint("POST", "/v1/resume", operator.Resumption, operator.ClusterSta
 SETTINGS = Endpoint("POST", "/v1/settings", operator.SettingsChange, operator.ClusterStatus)
 HOLD = Endpoint("POST", "/v1/hold", operator.Parameters, operator.ClusterStatus)
 ADD_MODEL = Endpoint("POST", "/v1/models/add", operator.NewModel, operator.ClusterStatus)
+SIGN = Endpoint("POST", "/v1/models/sign", operator.NewSignature, operator.ClusterStatus)
 TRIAL = Endpoint("POST", "/v1/models/trial", operator.TrialChoice, operator.ClusterStatus)
 PROMOTE = Endpoint("POST", "/v1/models/promote", operator.NamedModel, operator.ClusterStatus)
 DEMOTE = Endpoint("POST", "/v1/models/demote", operator.NamedModel, operator.ClusterStatus)

@@ -36,6 +36,7 @@ from joulefed.protocol.outcomes import (
     RoundPhase,
     UploadAction,
 )
+from joulefed.protocol.packages import Digest, SignedPackage
 from joulefed.protocol.settings import ModelLayout, PrecisionBits
 from joulefed.protocol.tensors import Tensor
 from joulefed.protocol.training import Validation
@@ -504,7 +505,7 @@ class FetchCatalog(Message, frozen=True):
 
 
 class CatalogEntry(msgspec.Struct, frozen=True, kw_only=True):
-    """An unretired model. Only the last two fields ever change."""
+    """An unretired model. Only the last three fields ever change."""
 
     model_id: ModelId
     name: ModelName
@@ -516,12 +517,25 @@ class CatalogEntry(msgspec.Struct, frozen=True, kw_only=True):
     is_selected: bool = True  # Whether the sender's farm trains it.
     # Set while it serves the forecast of its kind. Each promotion, demotion and restore gives a higher one.
     promotion_number: int | None = None
+    package: SignedPackage | None = None  # Without one, the farm installs the trainer.
 
 
 class Catalog(Message, frozen=True):
     revision: int  # 0 while model 0 has always been the only one. It never falls, not even in a restore.
     models: tuple[CatalogEntry, ...]
     restored_round_id: int = 0  # Of the last restore. Later versions and promotion numbers are not below it.
+
+
+class FetchPackage(Message, frozen=True):
+    """Fetch a part of a trainer's wheel."""
+
+    digest: Digest
+    offset: Count
+    size_bytes: Annotated[int, Meta(ge=1, le=MAX_FETCH_BYTES)]
+
+
+class PackagePart(Message, frozen=True):
+    data: bytes
 
 
 class StepRequest(Row, frozen=True):

@@ -75,6 +75,15 @@ class ModelFault(StrEnum):
     MISSING_CHANNEL = "missing_channel"
     OTHER_LABEL_RANGE = "other_label_range"
     JOBS_FAILING = "jobs_failing"
+    MISSING_DEPENDENCY = "missing_dependency"
+    # The rest concerns a trainer that the cluster delivers.
+    FETCHING_PACKAGE = "fetching_package"
+    SIGNATURE_INVALID = "signature_invalid"
+    SIGNATURE_OUTDATED = "signature_outdated"
+    PACKAGE_INVALID = "package_invalid"
+    PACKAGE_NOT_STORED = "package_not_stored"
+    TRAINER_NOT_APPROVED = "trainer_not_approved"
+    SANDBOX_UNAVAILABLE = "sandbox_unavailable"
 
 
 class Comparison(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -28,6 +28,7 @@ from joulefed.protocol.models import (
     Trial,
 )
 from joulefed.protocol.outcomes import LabelPolicy, RoundPhase
+from joulefed.protocol.packages import SignedPackage
 from joulefed.protocol.quality import Quality
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.protocol.speed import SlowReplica
@@ -94,6 +95,13 @@ class NewModel(TrialChoice, frozen=True, kw_only=True):
     # These two are the trainer's.
     channel_names: Annotated[tuple[Name, ...], Meta(max_length=256)] = ()
     hyperparameter_defaults: Hyperparameters | None = None
+    # Without these two, each farm installs the trainer.
+    package: SignedPackage | None = None
+    wheel: bytes = b""
+
+
+class NewSignature(NamedModel, frozen=True):
+    package: SignedPackage
 
 
 class ModelQuery(ModelChoice, frozen=True):
@@ -406,6 +414,7 @@ class ModelStatus(Result, frozen=True, kw_only=True):
     settings: RoundSettings  # Of the next round.
     specification: ModelSettings
     channel_names: tuple[str, ...]  # Empty for model 0.
+    package: SignedPackage | None = None  # Of a trainer that the cluster delivers.
 
 
 class ModelComparison(Result, frozen=True, kw_only=True):

@@ -6,11 +6,11 @@ from typing import Any
 
 import msgspec
 
-_ADDED_MODEL_PATTERN = "model-[1-9][0-9]{0,9}"
+_ADDED_MODEL_PATTERN = "(?:model|package)-[1-9][0-9]{0,9}"
 
 
 class BlobKind(StrEnum):
-    """Each kind has its own retention floor. So each added model has a kind too: `model-<model id>`."""
+    """Each kind has its own retention floor. So each added model has two: `model-<id>` and `package-<id>`."""
 
     SEGMENT = "segment"
     PAYLOAD = "payload"
@@ -36,6 +36,10 @@ class BlobKind(StrEnum):
 
 def get_model_kind(model_id: int) -> BlobKind:
     return BlobKind(f"model-{model_id}") if model_id else BlobKind.MODEL
+
+
+def get_package_kind(model_id: int) -> BlobKind:
+    return BlobKind(f"package-{model_id}")
 
 
 # The tiers of a partition's log, in the order in which they expire.

@@ -3,13 +3,8 @@
 import asyncio
 from collections.abc import Collection
 from datetime import UTC, datetime
-from pathlib import Path
 
 from aiohttp import web
-from cryptography import x509
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives import hashes
-from cryptography.hazmat.primitives.asymmetric import ec
 
 from joulefed.errors import UnavailableError
 from joulefed.protocol.endpoints import GATEWAY_PATH
@@ -34,17 +29,6 @@ def require_unrevoked(identity: Identity, revoked_serials: frozenset[str]) -> Id
         # Its connection ends. A gateway that got `forbidden` would exit instead of waiting for its renewal.
         raise UnavailableError(f"certificate {identity.serial} has expired")
     return identity
-
-
-def is_signed_by_authority(authority_path: Path, statement: bytes, signature: str) -> bool:
-    """Return whether the hexadecimal `signature` is that of the root that signs the clients."""
-    key = x509.load_pem_x509_certificates(authority_path.read_bytes())[-1].public_key()
-    assert isinstance(key, ec.EllipticCurvePublicKey)
-    try:
-        key.verify(bytes.fromhex(signature), statement, ec.ECDSA(hashes.SHA256()))
-    except (InvalidSignature, ValueError):
-        return False
-    return True
 
 
 def get_allowed_roles(method: str, route_path: str) -> Collection[Role]:

@@ -7,9 +7,10 @@ import msgspec
 
 from joulefed.protocol.hyperparameters import Hyperparameters
 from joulefed.protocol.models import DEFAULT_LABEL_KIND, ModelRole, Trial
+from joulefed.protocol.packages import SignedPackage
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.protocol.training import TrainingState
-from joulefed.storage.refs import BlobRef
+from joulefed.storage.refs import BlobKind, BlobRef, get_model_kind, get_package_kind
 
 DELETED_ROUND_ID = 2**62  # The `pruned_round_id` of a retired model whose versions are all pruned.
 
@@ -28,6 +29,7 @@ class ModelUse(msgspec.Struct, frozen=True, kw_only=True):
     trial: Trial | None = None  # It limits the farms that train a candidate.
     promotion_number: int = 0  # Of a serving model: the catalog's revision when it began to serve.
     predecessor_id: int | None = None  # The model that served before it, and does again after a demotion.
+    retired_serial: int | None = None  # Of its package's signature at its last retirement.
 
 
 class ModelEntry(msgspec.Struct, frozen=True, kw_only=True):
@@ -46,6 +48,16 @@ class ModelEntry(msgspec.Struct, frozen=True, kw_only=True):
     hyperparameter_defaults: Hyperparameters | None = None
     first_version: int = 0  # After a restore, it is above every version that a gateway may have seen.
     first_blob: BlobRef | None = None  # Of `first_version`, which no round has published.
+    package: SignedPackage | None = None
+    package_blob: BlobRef | None = None  # Its wheel, which is deleted with its last version.
+
+    @property
+    def retention_floors(self) -> dict[BlobKind, int]:
+        """Its blobs of earlier rounds are deleted."""
+        floors = {get_model_kind(self.model_id): self.pruned_round_id}
+        if self.package_blob is not None and self.is_deleted:
+            floors[get_package_kind(self.model_id)] = DELETED_ROUND_ID
+        return floors
 
     @property
     def is_retired(self) -> bool:

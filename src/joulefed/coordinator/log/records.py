@@ -24,7 +24,7 @@ from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.protocol.speed import SlowReplica
 from joulefed.protocol.training import TrainingState
 from joulefed.storage.metadata import Snapshot, list_epoch_keys, parse_membership
-from joulefed.storage.refs import LOG_TIERS, BlobRef, get_model_kind
+from joulefed.storage.refs import LOG_TIERS, BlobRef
 from joulefed.storage.slow_replicas import parse_slow_states
 
 ROUND_KEY = "round"
@@ -384,8 +384,7 @@ class View(Stored, frozen=True, kw_only=True):
             if ref.kind in kinds:
                 return ref.round_id < floor
         return any(
-            ref.kind == get_model_kind(model_id) and ref.round_id < model.pruned_round_id
-            for model_id, model in self.control.models.items()
+            ref.round_id < model.retention_floors.get(ref.kind, 0) for model in self.control.models.values()
         )
 
     def sum_counts(self, model_id: int | None = None) -> Counts:

@@ -35,6 +35,7 @@ def build_catalog(control: Control, farm_id: str) -> Catalog:
             channel_names=model.channel_names,
             is_selected=is_farm_selected(model, farm_id),
             promotion_number=model.use.promotion_number if model.is_serving else None,
+            package=model.package,
         )
         for model in control.active_models.values()
     )
@@ -69,6 +70,7 @@ def list_model_statuses(view: View) -> tuple[ModelStatus, ...]:
             settings=model.settings,
             specification=model.specification,
             channel_names=model.channel_names,
+            package=model.package,
         )
         statuses.append(status)
     return tuple(statuses)

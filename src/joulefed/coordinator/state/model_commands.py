@@ -19,6 +19,7 @@ from joulefed.learning.job_context import change_hyperparameters
 from joulefed.protocol.hyperparameters import Hyperparameters
 from joulefed.protocol.models import MAX_MODEL_COUNT, ModelRole, Trial, get_model_index
 from joulefed.protocol.operator import NewModel
+from joulefed.protocol.packages import SignedPackage
 from joulefed.protocol.settings import (
     PER_MODEL_SETTING_NAMES,
     ModelSettings,
@@ -43,7 +44,9 @@ def choose_first_version(control: Control) -> int:
     return control.restored_round_id
 
 
-def add_model(view: View, request: NewModel, blob: BlobRef) -> tuple[Control, RoundEntry]:
+def add_model(
+    view: View, request: NewModel, blob: BlobRef, package_blob: BlobRef | None = None
+) -> tuple[Control, RoundEntry]:
     """Return both values with the new model, whose first version is in `blob`."""
     control = view.control
     if any(model.name == request.name for model in control.models.values()):
@@ -62,6 +65,8 @@ def add_model(view: View, request: NewModel, blob: BlobRef) -> tuple[Control, Ro
         hyperparameter_defaults=request.hyperparameter_defaults,
         first_version=version,
         first_blob=blob,
+        package=request.package,
+        package_blob=package_blob,
     )
     if request.trial is None and control.find_serving_model(model.label_kind) is None:
         model = _start_serving(control, model)
@@ -122,7 +127,20 @@ def retire_model(view: View, name: str) -> Control:
         raise InputError(f"model {name!r} is the only unretired one: `joulefed pause` stops its training")
     predecessor = _find_predecessor(control, model) if model.is_serving else None
     successors = [_start_serving(control, predecessor)] if predecessor else []
-    return _revise_catalog(control, _change_use(model, role=ModelRole.RETIRED), *successors)
+    serial = model.package.serial if model.package else None
+    retired = _change_use(model, role=ModelRole.RETIRED, retired_serial=serial)
+    return _revise_catalog(control, retired, *successors)
+
+
+def replace_signature(control: Control, name: str, package: SignedPackage) -> Control:
+    """The caller has verified the signature of `package`."""
+    model = get_model(control, name)
+    previous = model.package
+    if previous is None or (previous.digest, previous.size_bytes) != (package.digest, package.size_bytes):
+        raise InputError(f"model {name!r} has no package with digest={package.digest}: add another model")
+    if package.serial < previous.serial:
+        raise InputError(f"serial={package.serial} is below that of the last signature, {previous.serial}")
+    return _revise_catalog(control, replace(model, package=package))
 
 
 def prune_versions(view: View, model_id: int, retention: Retention) -> Control:
@@ -234,6 +252,8 @@ def choose_model_id(view: View) -> int:
 def _check_reactivation(view: View, model: ModelEntry) -> None:
     if model.is_deleted:
         raise InputError(f"every version of model {model.name!r} has been pruned")
+    if model.package is not None and model.package.serial == model.use.retired_serial:
+        raise InputError(f"the retirement of model {model.name!r} has ended its signature: sign it again")
     holder = _list_used_indexes(view).get(get_model_index(model.model_id), model)
     if holder.model_id != model.model_id:
         raise InputError(

@@ -10,7 +10,7 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from joulefed.client.calls import RevocationsPendingError
-from joulefed.coordinator.api.access import is_signed_by_authority, require_unrevoked
+from joulefed.coordinator.api.access import require_unrevoked
 from joulefed.coordinator.api.gateway.fetches import require_version
 from joulefed.coordinator.api.metrics import render_metadata_age
 from joulefed.coordinator.api.operator.control import Controls
@@ -24,8 +24,10 @@ from joulefed.protocol.endpoints import MIN_VERSION_HEADER, Endpoint
 from joulefed.protocol.fields import Counter
 from joulefed.protocol.identity import Identity, Role, build_restore_statement
 from joulefed.protocol.operator import Command, GatewayGenerations
+from joulefed.protocol.packages import MAX_PACKAGE_BYTES
 from joulefed.protocol.settings import MAX_PARAMETER_COUNT
 from joulefed.runtime.http import ChunkedBody
+from joulefed.runtime.signatures import is_signed_by_authority
 from joulefed.storage.pilot_marker import record_confirmation
 
 Operation = Callable[[Any, Any], Awaitable[Any]]
@@ -33,6 +35,7 @@ Operation = Callable[[Any, Any], Awaitable[Any]]
 MODEL_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.SETTINGS: ModelControls.update_settings,
     endpoints.ADD_MODEL: ModelControls.add_model,
+    endpoints.SIGN: ModelControls.replace_signature,
     endpoints.TRIAL: ModelControls.set_trial,
     endpoints.PROMOTE: ModelControls.promote_model,
     endpoints.DEMOTE: ModelControls.demote_model,
@@ -79,7 +82,7 @@ PEER_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
 }
 OPERATIONS = PUBLIC_OPERATIONS | PEER_OPERATIONS
 MONITORING_READ_TIMEOUT_S = 2.5
-MAX_NEW_MODEL_BYTES = 6 * MAX_PARAMETER_COUNT  # float32 in Base64, and the other fields.
+MAX_NEW_MODEL_BYTES = 6 * MAX_PARAMETER_COUNT + 2 * MAX_PACKAGE_BYTES  # In Base64, with the other fields.
 # What a restored cluster serves to a certificate that it cannot judge yet.
 _RESTORE_ENDPOINTS = {endpoints.HEALTH, endpoints.STATUS, *PEER_OPERATIONS}
 

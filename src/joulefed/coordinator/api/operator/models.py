@@ -24,7 +24,10 @@ from joulefed.learning.job_context import get_hyperparameter_defaults
 from joulefed.protocol import operator
 from joulefed.protocol.models import DEFAULT_MODEL_ID
 from joulefed.protocol.operator import ClusterStatus
-from joulefed.storage.refs import get_model_kind
+from joulefed.protocol.packages import SignedPackage
+from joulefed.protocol.settings import ModelSettings
+from joulefed.runtime.signatures import is_signed_by_authority
+from joulefed.storage.refs import get_model_kind, get_package_kind
 
 
 class ModelControls(Controls):
@@ -47,6 +50,10 @@ class ModelControls(Controls):
         layout = request.specification.layout
         if not np.isfinite(parse_values(request.weights, layout.block_count, layout)).all():
             raise InputError("weights has a value that is not finite")
+        if request.package is not None or request.wheel:
+            self._check_signature(request.package, request.name, request.label_kind, request.specification)
+            if not (request.package and request.package.describes_content(request.wheel)):
+                raise InputError("wheel does not have the digest and size_bytes of package")
         # A dry run, so that a refused request stores no blob.
         model_commands.add_model(first_view, request, first_view.round.model)
         round_id = first_view.round.round_id
@@ -56,14 +63,28 @@ class ModelControls(Controls):
         blob = await self._worker.blobs.write_to_majority(
             get_model_kind(model_id), round_id, encode_stored(model)
         )
+        package_blob = None
+        if request.package is not None:
+            kind = get_package_kind(model_id)
+            package_blob = await self._worker.blobs.write_to_majority(kind, round_id, request.wheel)
 
         def add_stored_model(view: View) -> View:
-            control, entry = model_commands.add_model(view, request, blob)
+            control, entry = model_commands.add_model(view, request, blob, package_blob)
             if view.select_epochs(0) != first_view.select_epochs(0) or max(control.models) != model_id:
                 raise UnavailableError("the replicas or the models changed while the weights were stored")
             return replace(view, control=control, round=entry)
 
         return await self._update_catalog(add_stored_model)
+
+    async def replace_signature(self, request: operator.NewSignature) -> ClusterStatus:
+        """Give a model's package a newer signature. A retired model needs one before it trains again."""
+
+        def replace_checked_signature(view: View) -> Control:
+            model = get_model(view.control, request.name)
+            self._check_signature(request.package, model.name, model.label_kind, model.specification)
+            return model_commands.replace_signature(view.control, request.name, request.package)
+
+        return await self._change_roles(replace_checked_signature)
 
     async def set_trial(self, choice: operator.TrialChoice) -> ClusterStatus:
         """Choose the farms that train a candidate. A retired model becomes a candidate again."""
@@ -125,6 +146,17 @@ class ModelControls(Controls):
         return await self._update_values(
             lambda view: {CONTROL_KEY: model_commands.prune_versions(view, model.model_id, retention)}
         )
+
+    def _check_signature(
+        self, package: SignedPackage | None, name: str, label_kind: str, specification: ModelSettings
+    ) -> None:
+        """Each gateway checks it again, since it cannot rely on a replica."""
+        if package is None or not is_signed_by_authority(
+            self._worker.config.tls.authority,
+            package.build_statement(name, label_kind, specification),
+            package.signature,
+        ):
+            raise InputError(f"the cluster's authority has not signed this package for model {name!r}")
 
     async def _change_roles(self, change: Callable[[View], Control]) -> ClusterStatus:
         return await self._update_catalog(lambda view: replace(view, control=change(view)))
