@@ -5,7 +5,7 @@ The releases did not run alternately, or on the same day, so differences under 4
 
 | script | commit | compared with release 0.3.0 |
 | --- | --- | --- |
-| `wake_storm.py`, a million sensors | cf0b793 | 47.0 to 47.1 s (47.9 to 48.1); 75 to 95 CPU-seconds (81 to 88) |
+| `wake_storm.py`, a million sensors | cf0b793 | 47.0 to 47.1 s (47.9 to 48.1); 75 to 95 CPU-seconds (81 to 88). With the leader frozen or killed, the version was held 2.3 to 3.1 s after the quorum |
 | `wake_storm.py`, 40,000 sensors | 4b8e52f | **68 CPU-seconds per period (41).** etcd takes 38 (26), and the supervisors 19. We did not separate the second etcd read from the supervisors' new probes |
 | `dense_round.py` | 4b8e52f | 0.47 to 0.50 of Flower's time (0.49 to 0.50) |
 | `real_fleet.py`, three `field` scenarios | cf0b793 | one seed each instead of three; an outage cost under 1 s (2.5 s) |

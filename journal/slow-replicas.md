@@ -31,6 +31,8 @@ Before and after did not alternate, and the later runs include other changes. Th
 | 2% of the link, in the machine's own queue | 59.0, 61.1, 64.2 | 48.3, 48.8, 48.6 | not measured | 51.8, 52.1, 55.3 |
 | 2% of the link, at a router | 95.2, 66.0, 77.4 | 48.0, 48.7, 48.0 | 53.1, 56.0, 63.4 | 52.1, 52.2, 55.8 |
 
+The command is `wake_storm.py --sensors 340000 --seed 81 --link-mbps 1000 --cores 1 --lead 20 --settle 4 --idle 0 --rounds 4 --throttle-after -19 --slow-link-after 10`. `--routed-links` moves the link's limit to a router.
+
 The sliced fleet has 340,000 sensors and links of 1 Gbit/s. The dense one is a fifth of `dense_million`, with 200 Mbit/s. The worst round after the change is 1.09 times a healthy one.
 Small tests shared the generator's cores during some rounds, before and after. One such healthy sliced round took 66 s, without a takeover, and did not repeat; its cause is not known.
 
