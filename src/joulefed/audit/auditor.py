@@ -14,6 +14,7 @@ from joulefed.audit.log_checks import ExpiredPayloadError, LogChecker
 from joulefed.audit.version_checks import check_record, recompute_version
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
+from joulefed.coordinator.log.blob_cache import cache_blobs
 from joulefed.coordinator.log.formats import BlobReader, LogEntry, RoundRecord
 from joulefed.coordinator.log.history import iterate_records, read_record
 from joulefed.coordinator.log.records import View, decode_stored
@@ -122,6 +123,7 @@ async def audit_log(
     missing_partitions: tuple[int, ...] = (),
 ) -> AuditReport:
     """With `config`, a long log is checked in parallel processes that connect with it."""
+    read_blob = cache_blobs(read_blob)  # Each task replays from a checkpoint, which can be rounds earlier.
     records = await _read_records(read_blob, view, round_limit)
     step = max(PARTITION_ROUNDS_PER_TASK // len(view.heads), 1)
     selections = [slice(start, start + step + 1) for start in range(0, max(len(records) - 1, 1), step)]

@@ -1,9 +1,12 @@
 """A partition that counts as large, and so writes a checkpoint only after some rounds."""
 
+from unittest.mock import AsyncMock
+
 import pytest
 from msgspec.structs import replace
 
 from joulefed.archive.reader import load_round
+from joulefed.audit import auditor
 from joulefed.coordinator.api.operator.queries import Queries
 from joulefed.coordinator.log.formats import RoundSegments
 from joulefed.coordinator.log.records import decode_stored
@@ -85,6 +88,17 @@ async def test_every_round_is_explained_audited_and_replayed_without_a_checkpoin
     standby = await replay_log(worker.blobs.read_blob, Partition(0), owned.position.newest)
     assert (standby.position, standby.retained_rounds) == (owned.position, owned.retained_rounds)
     assert standby.build_checkpoint(None, 0) == owned.build_checkpoint(None, 0)
+
+
+async def test_audit_reads_each_segment_once_although_its_tasks_replay_the_same_rounds(pilot, monkeypatch):
+    monkeypatch.setattr(auditor, "PARTITION_ROUNDS_PER_TASK", 1)  # As with five or more partitions.
+    monkeypatch.setattr(auditor, "CONCURRENT_ROUND_COUNT", 1)
+    await publish_rounds(pilot, 9)
+    read_blob = AsyncMock(side_effect=pilot.worker.blobs.read_blob)
+
+    report = await auditor.audit_log(read_blob, pilot.worker.tracker.view)
+    refs = [call.args[0] for call in read_blob.await_args_list if call.args[0].kind is BlobKind.SEGMENT]
+    assert (report.violations, report.round_count, len(refs)) == ([], 9, len(set(refs)))
 
 
 @pytest.mark.parametrize("cluster_options", [OPTIONS | {"retention_s": 1e-6}])
