@@ -13,5 +13,5 @@ async def test_hold_from_a_fast_clock_delays_no_round_for_long(store, start_task
     await tracker.swap_values(
         {}, {"control": control, "round": replace(tracker.view.round, outdated_gateway_count=0)}
     )
-    start_task(Leader(tracker, Mock(), Mock(), Mock(validations={})).run_rounds())
+    start_task(Leader(tracker, Mock(), Mock(), Mock(), Mock(validations={})).run_rounds())
     await wait_until(lambda: tracker.view.round.round_id == 1, timeout_s=10)

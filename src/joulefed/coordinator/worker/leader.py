@@ -6,6 +6,7 @@ import msgspec
 import structlog
 
 from joulefed.coordinator.log.catalog import ModelState
+from joulefed.coordinator.log.formats import BlobReader
 from joulefed.coordinator.log.publishing import Publisher
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, RoundEntry, View
 from joulefed.coordinator.state import rounds, validation
@@ -29,12 +30,13 @@ class Leader:
         self,
         tracker: ViewTracker,
         blobs: ReplicatedBlobStore,
+        read_log_blob: BlobReader,
         sums: SumsService,
         monitor: QualityMonitor,
     ) -> None:
         self._tracker = tracker
         self._publisher = Publisher(tracker, blobs)
-        self._read_blob = blobs.read_blob
+        self._read_blob = read_log_blob
         self._sums = sums
         self._monitor = monitor
 

@@ -41,6 +41,7 @@ from joulefed.coordinator.worker.expiry import apply_floors
 from joulefed.coordinator.worker.leader import Leader
 from joulefed.coordinator.worker.owner import BACKLOG_CHECK_INTERVAL_S, PartitionOwner
 from joulefed.coordinator.worker.quality_monitor import QualityMonitor
+from joulefed.coordinator.worker.relayed_reads import RelayingReader
 from joulefed.coordinator.worker.sums import SumsService
 from joulefed.coordinator.worker.views import RETRY_INTERVAL_S, MetadataUnavailableError, ViewTracker
 from joulefed.errors import UnavailableError
@@ -359,4 +360,8 @@ class Worker:
             if self.index == 0:
                 monitor = QualityMonitor(self.tracker, self._fetch_figures)
                 group.create_task(monitor.follow_rounds())
-                group.create_task(Leader(self.tracker, self.blobs, self.sums, monitor).run_rounds())
+                reader = RelayingReader(
+                    self.config.name, self.blobs.read_blob, self._session, lambda: self.cluster_membership
+                )
+                leader = Leader(self.tracker, self.blobs, reader.read_blob, self.sums, monitor)
+                group.create_task(leader.run_rounds())
