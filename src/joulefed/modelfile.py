@@ -26,6 +26,7 @@ from joulefed.errors import InputError
 from joulefed.isolation.loading import load_trainer
 from joulefed.learning.blocks import Values
 from joulefed.learning.tensor_kinds import infer_kind, is_additive_mask
+from joulefed.learning.trainer import Trainer
 from joulefed.protocol.settings import MAX_PARAMETER_COUNT, ModelLayout, ModelSettings
 from joulefed.protocol.tensors import TensorKind
 from joulefed.runtime.output_files import write_output_file
@@ -184,12 +185,13 @@ def count_named_parameters(path: Path, block_size: int | None) -> int | None:
     return math.ceil(sum(map(math.prod, shapes.values())) / block_size) * block_size if shapes else None
 
 
-def create_initial_weights(settings: ModelSettings) -> Values:
+def create_initial_weights(settings: ModelSettings, trainer: Trainer | None = None) -> Values:
     """Return version 0: the file `settings.initial_weights` if it is set, else the trainer's weights."""
     if settings.initial_weights is not None:
         return load_model(Path(settings.initial_weights), settings.layout).weights
     source = f"model.trainer={settings.trainer!r}"
-    weights = _convert_weights(np.asarray(load_trainer(settings).initialize_weights()), source=source)
+    trainer = trainer or load_trainer(settings)
+    weights = _convert_weights(np.asarray(trainer.initialize_weights()), source=source)
     return _reshape_weights(weights, settings.layout, source)
 
 

@@ -178,6 +178,7 @@ def test_models_are_added_and_replaced_without_a_restart_or_a_lost_round(tmp_pat
         assert {model["phase"] for model in outcomes} == {"published"}, rounds
         assert shell.run_script("jobs -rp") == process_ids
         assert all(path.read_bytes() == content for path, content in configs.items())
+        assert not list(directory.glob("cluster/gateways/*/shed/data/trainers"))
         output = shell.run_blocks()
         assert len(parse_losses(output)) == 1 and "0 violations" in output
         assert not shell.blocks

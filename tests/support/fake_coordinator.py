@@ -27,6 +27,7 @@ class FakeCoordinator:
         self.precision_bits = 32
         self.models = ()
         self.catalog = messages.Catalog(0, ())
+        self.wheels = {}  # By digest.
         self.job_model_ids = {}  # By sensor id.
         self.repair = {}  # Further fields of every `Decisions`.
         self.label_key_id = None  # The farm's. None accepts any key.
@@ -103,6 +104,10 @@ class FakeCoordinator:
                 )
             case messages.FetchCatalog():
                 return self.catalog
+            case messages.FetchPackage():
+                return messages.PackagePart(
+                    self.wheels[request.digest][request.offset :][: request.size_bytes]
+                )
             case messages.CheckIns():
                 decisions = [self.decisions.get(item.sensor_id, SIT_OUT) for item in request.check_ins]
                 self._profiles |= {item.sensor_id: item.profile for item in request.check_ins if item.profile}

@@ -89,6 +89,7 @@ class GatewayFarm:
     def __init__(self, directory):
         self.directory = directory
         self.coordinator = FakeCoordinator(MODEL.layout)
+        self.tls = TlsFiles(directory, directory, directory)
         self.gateways = {}
         self.tasks = {}
         self._stack = AsyncExitStack()
@@ -122,7 +123,7 @@ class GatewayFarm:
         config = GatewayConfig(
             partition_count=1,
             replicas=(ReplicaAddress("unused", "127.0.0.1", 1),),
-            tls=TlsFiles(self.directory, self.directory, self.directory),
+            tls=self.tls,
             farm_id="farm",
             gateway_id=gateway_id,
             data_directory=self.directory / gateway_id,

@@ -10,6 +10,7 @@ from joulefed.config import convert_fields
 from joulefed.errors import InputError
 from joulefed.protocol.models import ModelRole, Trial
 from joulefed.protocol.operator import ClusterStatus, ModelStatus
+from joulefed.protocol.packages import SHORT_DIGEST_LENGTH
 from joulefed.protocol.tensors import TensorKind
 
 NameArgument = Annotated[str, typer.Argument(help="The model's name.")]
@@ -74,6 +75,11 @@ def parse_assignments(assignments: Sequence[str] | None) -> dict[str, Any]:
         else:
             raise InputError(f"{assignment!r} is not of the form hyperparameters.NAME=VALUE")
     return changes
+
+
+def describe_trainer(model: ModelStatus) -> str:
+    digest = f"@{model.package.digest[:SHORT_DIGEST_LENGTH]}" if model.package else ""
+    return model.specification.trainer + digest
 
 
 def describe_farms(model: ModelStatus) -> str | None:

@@ -1,25 +1,33 @@
 """Where `model predict` gets its model: a gateway's disk, the cluster, or an exported file."""
 
-import sys
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import msgspec
 import numpy as np
 
 from joulefed.cli.connection import call_cluster
+from joulefed.cli.signing import fetch_model_status
 from joulefed.client.versions import CachedModel
 from joulefed.config import ConfigKind, load_config
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig, ModelConfig
 from joulefed.gateway.forecast.guard import IDENTITY_FILE_NAME, SERVED_FILE_NAME
-from joulefed.gateway.jobs.model_trainers import check_permission
+from joulefed.gateway.jobs.delivered_code import DeliveredCode
+from joulefed.gateway.jobs.model_trainers import find_local_code
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord, assign_slices
 from joulefed.gateway.store.model_cache import load_cached_model
 from joulefed.gateway.store.model_catalog import load_catalog
+from joulefed.gateway.store.package_serials import PackageSerials
+from joulefed.isolation.trainer import IsolatedTrainer
 from joulefed.learning.blocks import Values
+from joulefed.learning.trainer import Trainer
 from joulefed.modelfile import load_model
+from joulefed.protocol.messages import CatalogEntry
 from joulefed.protocol.models import DEFAULT_MODEL_NAME
+from joulefed.protocol.operator import ModelStatus
 from joulefed.protocol.settings import ModelSettings
 from joulefed.runtime.file_identity import is_file_copy
 
@@ -30,6 +38,7 @@ class ModelSource(NamedTuple):
     sensors: tuple[SensorRecord, ...] = ()
     gateway: GatewayConfig | None = None
     gateway_model: ModelConfig | None = None
+    trainer: Trainer | None = None  # Of an added model. The default one's is imported from `settings`.
 
     @property
     def farm_id(self) -> str | None:
@@ -41,15 +50,20 @@ def load_model_source(
 ) -> ModelSource:
     """Take the settings from `config_path` and the weights from `model_path`. Either alone gives both."""
     settings = gateway = gateway_model = None
+    load_trainer: Callable[[], IsolatedTrainer] | None = None
     if config_path and load_config(config_path, ConfigKind).gateway_id is not None:
         gateway = load_config(config_path, GatewayConfig)
-        gateway_model = _find_gateway_model(gateway, name)
+        gateway_model = gateway.default_model
+        if name != DEFAULT_MODEL_NAME:
+            entry = _find_catalog_entry(gateway, name)
+            gateway_model = gateway.describe_model(entry)
+            load_trainer = partial(_load_gateway_trainer, gateway, entry)
         settings = gateway_model.settings
     elif config_path:
-        status = call_cluster(config_path, lambda client: client.get_status(include_replicas=False))
-        settings = {model.name: model.specification for model in status.list_models()}.get(name)
-        if settings is None:
-            raise InputError(f"no model has name={name!r}: `joulefed model list` lists them")
+        status = fetch_model_status(config_path, name)
+        settings = status.specification
+        if status.package is not None:
+            load_trainer = partial(_fetch_trainer, config_path, status)
     elif name != DEFAULT_MODEL_NAME:
         raise InputError("--name needs --config; for a file alone, pass --trainer")
     if model_path:
@@ -61,25 +75,37 @@ def load_model_source(
     else:
         model = _load_newest_model(gateway_model) if gateway_model else _fetch_newest_model(config_path, name)
     settings = msgspec.structs.replace(settings, trainer=trainer or settings.trainer)
+    added_trainer = cast(Trainer, load_trainer()) if load_trainer and trainer is None else None
     if gateway is None or gateway_model is None:
-        return ModelSource(settings, model)
+        return ModelSource(settings, model, trainer=added_trainer)
     with FarmStore(gateway.data_directory) as store:
         store.remove_plot_blocks(gateway.model)
         sensors = assign_slices(gateway_model, store.list_sensors())
-    return ModelSource(settings, model, tuple(sensors), gateway, gateway_model)
+    return ModelSource(settings, model, tuple(sensors), gateway, gateway_model, added_trainer)
 
 
-def _find_gateway_model(gateway: GatewayConfig, name: str) -> ModelConfig:
-    """Also make an added model's trainer importable."""
-    if name == DEFAULT_MODEL_NAME:
-        return gateway.default_model
+def _find_catalog_entry(gateway: GatewayConfig, name: str) -> CatalogEntry:
     entries = {entry.name: entry for entry in load_catalog(gateway).models}
     if name not in entries:
         raise InputError(f"the gateway has no model with name={name!r}, only {', '.join(entries)}")
-    model = gateway.describe_model(entries[name])
-    check_permission(gateway, model.settings)
-    sys.path.insert(0, str(gateway.get_trainer_directory()))
-    return model
+    return entries[name]
+
+
+def _load_gateway_trainer(gateway: GatewayConfig, entry: CatalogEntry) -> IsolatedTrainer:
+    """The same checks and sandbox apply as in the daemon."""
+    settings = gateway.describe_model(entry).settings
+    if entry.package is None:
+        return IsolatedTrainer(settings, find_local_code(gateway, settings)).load_attributes()
+    delivered = DeliveredCode(gateway, entry, entry.package)
+    delivered.check_signature(PackageSerials(gateway))
+    return IsolatedTrainer(settings, delivered.unpack_code()).load_attributes()
+
+
+def _fetch_trainer(config_path: Path, model: ModelStatus) -> IsolatedTrainer:
+    from joulefed.deployment.trainer_packages import fetch_package, load_packaged_trainer  # Slow to import.
+
+    wheel = call_cluster(config_path, lambda client: fetch_package(client, model))
+    return load_packaged_trainer(wheel, model.specification)
 
 
 def _fetch_newest_model(config_path: Path, name: str) -> CachedModel:

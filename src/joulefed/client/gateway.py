@@ -36,7 +36,7 @@ RECONNECT_DELAY_S = 2.0
 CONNECT_DEFERRED_ERROR = "the cluster answers, but does not admit this gateway yet"
 HEADER_BYTES = 100  # Of the frame, the TLS record and the packet.
 TLS_RECORD_BYTES = 2**14  # Nothing of a large reply is readable before this much has arrived.
-_READ_TYPES = (messages.WatchRound, messages.FetchModel, messages.FetchCatalog)
+_READ_TYPES = (messages.WatchRound, messages.FetchModel, messages.FetchCatalog, messages.FetchPackage)
 
 
 class RequestRejectedError(JoulefedError):
@@ -99,6 +99,8 @@ class GatewayClient(AsyncClosable, StreamObserver):
     async def send_request(self, request: messages.FetchModel) -> messages.ModelBlocks: ...
     @overload
     async def send_request(self, request: messages.FetchCatalog) -> messages.Catalog: ...
+    @overload
+    async def send_request(self, request: messages.FetchPackage) -> messages.PackagePart: ...
     async def send_request(self, request: Request) -> Reply:
         """Return the final reply, however long that takes, or raise `RequestRejectedError`."""
         self._request_count += 1
@@ -301,6 +303,8 @@ def _describe_exchange(request: Request, size_bytes: int, now_s: float) -> Excha
         exchange.due_at_s += request.hold_s
         exchange.watched_version = request.min_version
         exchange.size_bytes += min(request.max_bytes or TLS_RECORD_BYTES, TLS_RECORD_BYTES)
+    elif isinstance(request, messages.FetchPackage):
+        exchange.size_bytes += min(request.size_bytes, TLS_RECORD_BYTES)
     return exchange
 
 

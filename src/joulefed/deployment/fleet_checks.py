@@ -20,7 +20,7 @@ from joulefed.deployment.findings import Finding, Severity
 from joulefed.deployment.gateway_checks import LABEL_FAULTS
 from joulefed.gateway.certificate import RENEWAL_FIX
 from joulefed.gateway.health import LOW_DISK_BYTES
-from joulefed.gateway.jobs.model_trainers import FAULT_FIXES
+from joulefed.gateway.jobs.model_faults import FAULT_FIXES
 from joulefed.gateway.wall_clock import describe_offset, format_duration
 from joulefed.learning.labels import POLICY_FIXES
 from joulefed.protocol.identity import Role

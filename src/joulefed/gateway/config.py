@@ -122,6 +122,9 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     model: ModelSettings = ModelSettings()
     # The farm allows a trainer of an added model by putting its module there.
     trainer_directory: Path | None = None
+    # A file with the digest of each delivered trainer that the farm allows. Off by default, because each new
+    # model then waits for the farm. Set it if it does not trust the signer (journal/trainer-delivery.md).
+    approved_trainers: Path | None = None
     label_epsilon: LabelEpsilon = DEFAULT_LABEL_EPSILON  # Of later observations (docs/reference/privacy.md).
     label_epsilons: dict[LabelKind, LabelEpsilon] | None = None  # Of further kinds of label.
     update_signal_ratio: SignalRatio = DEFAULT_SIGNAL_RATIO  # Of a custom model's batches, to their noise.

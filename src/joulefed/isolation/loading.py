@@ -45,17 +45,17 @@ def check_attributes(trainer: Trainer) -> None:
     get_metric_ranges(trainer)
 
 
-def is_in_directory(trainer_name: str, directory: Path) -> bool:
-    """Return whether `trainer_name` is MODULE:FACTORY, with a module or package of `directory`.
+def find_module_file(trainer_name: str, directory: Path) -> Path | None:
+    """Return the top-level module or package in `directory` of `trainer_name`, if that is MODULE:FACTORY.
 
     A dotted FACTORY could reach any module that MODULE imports.
     """
     module_name, _, factory_name = trainer_name.partition(":")
     names = module_name.split(".")
     if not all(name.isidentifier() for name in (*names, factory_name)):
-        return False
+        return None
     paths = (directory / f"{names[0]}.py", directory / names[0] / "__init__.py")
-    return any(map(os.path.isfile, paths))
+    return next(filter(os.path.isfile, paths), None)
 
 
 def describe_trainer(trainer: Trainer) -> TrainerDescription:

@@ -11,7 +11,7 @@ from contextvars import ContextVar, copy_context
 from dataclasses import dataclass
 from pathlib import Path
 from types import SimpleNamespace
-from typing import NamedTuple, TypeVar, TypeVarTuple, cast
+from typing import NamedTuple, Self, TypeVar, TypeVarTuple, cast
 
 from msgspec.structs import asdict
 
@@ -112,21 +112,31 @@ class IsolatedTrainer:
         vars(trainer).update(vars(self), _idle_processes=self._private_processes)
         return trainer
 
-    def load_attributes(self) -> None:
+    def load_attributes(self) -> Self:
         """Raises InputError for invalid attributes."""
         description = cast(TrainerDescription, self._call_method(DESCRIBE_METHOD_NAME))
         optional_names = set(description.optional_method_names) & set(OPTIONAL_METHOD_NAMES)
         methods = dict.fromkeys((*REQUIRED_METHOD_NAMES, *optional_names), self._call_method)
         self._attributes = SimpleNamespace(**asdict(description), **methods)
         check_attributes(cast(Trainer, self))
+        return self
 
     def start_process(self) -> None:
         """Add an idle process, so that no later call waits for the trainer's imports."""
         self._call_method(DESCRIBE_METHOD_NAME, may_reuse=False)
 
-    def run_trial_job(self) -> None:
-        """Run a job on synthetic data, in a process that no later call uses."""
-        self._call_method(TRIAL_METHOD_NAME, self._settings.layout, may_reuse=False, keeps_process=False)
+    def run_trial_job(self) -> TrainerError | None:
+        """Run a job on synthetic data, in a process that no later call uses. Raises MissingModuleError.
+
+        Any other error is returned, because a trainer may rightly refuse such data.
+        """
+        try:
+            self._call_method(TRIAL_METHOD_NAME, self._settings.layout, may_reuse=False, keeps_process=False)
+        except MissingModuleError:
+            raise
+        except TrainerError as error:
+            return error
+        return None
 
     def close(self) -> None:
         """End the idle processes now, and each other one when its call returns."""

@@ -612,7 +612,17 @@ class Retry(Message, frozen=True):
     owner: str | None = None  # The partition's owner in the replying worker's view.
 
 
-Request = Connect | Declare | CheckIns | Batch | RequestUpload | WatchRound | FetchModel | FetchCatalog
+Request = (
+    Connect
+    | Declare
+    | CheckIns
+    | Batch
+    | RequestUpload
+    | WatchRound
+    | FetchModel
+    | FetchCatalog
+    | FetchPackage
+)
 BatchReply = Accepted | Refused | Expired
 Reply = (
     Connected
@@ -623,6 +633,7 @@ Reply = (
     | RoundChanged
     | ModelBlocks
     | Catalog
+    | PackagePart
     | Rejected
     | Retry
 )

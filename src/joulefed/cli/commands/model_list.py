@@ -1,7 +1,7 @@
 """`joulefed model list`."""
 
 from joulefed.cli.connection import call_cluster
-from joulefed.cli.model_options import describe_farms
+from joulefed.cli.model_options import describe_farms, describe_trainer
 from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_notes, print_table
 from joulefed.client.operator import OperatorClient
 from joulefed.errors import UnavailableError
@@ -40,7 +40,7 @@ def _format_row(model: ModelStatus) -> list[object]:
         model.settings.quorum,
         model.settings.priority,
         model.specification.parameter_count,
-        model.specification.trainer,
+        describe_trainer(model),
     ]
 
 

@@ -36,7 +36,14 @@ def run_command(
     """Predict each plot's risk at its newest readings in a file."""
     source = load_model_source(config, model, trainer, name)
     predictor = Predictor(
-        source.settings, source.model, source.sensors, file, mappings or (), source.farm_id, time_zone
+        source.settings,
+        source.model,
+        source.sensors,
+        file,
+        mappings or (),
+        source.farm_id,
+        time_zone,
+        source.trainer,
     )
     if source.gateway and source.gateway_model:
         predictor.adapt_to_farm(source.gateway, source.gateway_model, may_keep_older=model is None)

@@ -58,7 +58,7 @@ from joulefed.protocol.settings import ModelLayout
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.runtime.timeouts import limit_wait
 from joulefed.storage.metadata import MEMBERS_KEY
-from joulefed.storage.refs import BlobKind, get_model_kind
+from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
 from joulefed.storage.slow_replicas import get_slow_key
 
@@ -148,10 +148,9 @@ class Worker:
             try:
                 await apply_floors(self.blobs, view.heads[self.index])
                 if view.control is not pruned_control:  # This loop runs at every commit.
-                    for model_id, model in view.control.models.items():
-                        await self.blobs.set_retention_floor(
-                            [get_model_kind(model_id)], model.pruned_round_id
-                        )
+                    for model in view.control.models.values():
+                        for kind, round_id in model.retention_floors.items():
+                            await self.blobs.set_retention_floor([kind], round_id)
                     pruned_control = view.control
             except UnavailableError as error:
                 logger.warning("retention_delayed", cause=str(error))

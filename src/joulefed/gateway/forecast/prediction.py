@@ -18,7 +18,7 @@ from joulefed.gateway.config import GatewayConfig, ModelConfig
 from joulefed.gateway.forecast.evidence import FittedModel, collect_evidence
 from joulefed.gateway.forecast.guard import choose_version, load_versions
 from joulefed.gateway.forecast.risk import Forecast, compute_forecast
-from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
+from joulefed.gateway.store.farm_store import FarmStore, SensorRecord, assign_slices
 from joulefed.gateway.store.kept_versions import Selection, load_selection
 from joulefed.gateway.store.placements import find_current_placement
 from joulefed.gateway.store.readings import ReadingsStore
@@ -27,6 +27,7 @@ from joulefed.learning.blocks import BLOCK_DTYPE, ModelSlice
 from joulefed.learning.corrections import apply_correction
 from joulefed.learning.plausibility import screen_readings
 from joulefed.learning.series import Observations, Readings
+from joulefed.learning.trainer import Trainer
 from joulefed.modelfile import create_initial_weights
 from joulefed.protocol.settings import ModelSettings
 
@@ -57,14 +58,16 @@ class Predictor:
         mappings: Sequence[str] = (),
         farm_id: str | None = None,
         time_zone: tzinfo | None = None,
+        trainer: Trainer | None = None,
     ) -> None:
+        """Without `trainer`, this process imports that of `settings`."""
         self._time_zone = time_zone
         self._settings = settings
         self._fitted = FittedModel(model, {}, {}, {}, {})
         self._newest_version = model.version
         self._selection = Selection()
         self._now_s = int(time.time())
-        self._trainer = load_isolated_trainer(settings)
+        self._trainer = trainer or load_isolated_trainer(settings)
         self.notes: list[str] = []  # What was skipped or assumed in the files.
         records = {record.sensor_id: record for record in enrolled}
         self._readings = load_readings(
@@ -103,7 +106,7 @@ class Predictor:
             FarmStore(directory) as farm_store,
             ReadingsStore(directory, channel_names, gateway.readings_quota_bytes) as readings_store,
         ):
-            sensors = farm_store.list_sensors()
+            sensors = assign_slices(model, farm_store.list_sensors())
             evidence = collect_evidence(
                 trainer, sensors, farm_store, readings_store, stored_rows, model.label_kind
             )
@@ -152,7 +155,8 @@ class Predictor:
     def compute_score(self, label_file: LabelFile, model: CachedModel | None = None) -> Score:
         """Score `model`, by default the predictor's own."""
         observations_path, by_plot = label_file
-        untrained = create_initial_weights(msgspec.structs.replace(self._settings, initial_weights=None))
+        settings = msgspec.structs.replace(self._settings, initial_weights=None)
+        untrained = create_initial_weights(settings, self._trainer)
         totals = np.zeros((2, 2))
         for sensor in self._sensors:
             if sensor.sensor_id in self._readings and (labels := by_plot.get(sensor.plot_id)):

@@ -7,30 +7,36 @@ gets no jobs here, and tries the model again later.
 import asyncio
 import math
 import statistics
+from collections.abc import AsyncGenerator
 from contextlib import suppress
 from dataclasses import replace
 
 import structlog
 
+from joulefed.client.packages import fetch_package_parts
 from joulefed.gateway.backhaul.declared_model import DeclaredModel
 from joulefed.gateway.backhaul.round_tracker import ModelView
 from joulefed.gateway.config import ModelConfig
 from joulefed.gateway.connection_faults import ConnectionFault, FaultCause
 from joulefed.gateway.jobs.comparison import Comparer
+from joulefed.gateway.jobs.delivered_code import DeliveredCode
+from joulefed.gateway.jobs.model_faults import FAULT_FIXES, ModelFaultError
 from joulefed.gateway.jobs.model_runner import ModelRunner, SharedServices
-from joulefed.gateway.jobs.model_trainers import FAULT_FIXES, ModelFaultError, open_trainer
+from joulefed.gateway.jobs.model_trainers import find_local_code, open_trainer
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.store.model_catalog import ModelCatalog
-from joulefed.isolation.trainer import load_isolated_trainer
+from joulefed.isolation.trainer import TrainerCode, load_isolated_trainer
 from joulefed.learning.tensors import get_table
 from joulefed.protocol.messages import CatalogEntry
 from joulefed.protocol.models import DEFAULT_LABEL_KIND, DEFAULT_MODEL_ID, ModelFault
+from joulefed.protocol.packages import SignedPackage
 from joulefed.runtime.tasks import wait_for_first
 
 # Real seconds until a model with a fault is tried again. The delay doubles while each try starts a process.
 MIN_RETRY_DELAY_S = 2.0
 MAX_RETRY_DELAY_S = 300.0
+FETCH_NOTICE_DELAY_S = 2.0  # A shorter download is not worth a declaration.
 # Rounds without jobs after a model's jobs have failed. Each try costs its sensors' energy, so this doubles.
 MIN_SUSPENDED_ROUND_COUNT = 2
 MAX_SUSPENDED_ROUND_COUNT = 96
@@ -87,25 +93,24 @@ class ModelSet:
 
     async def run_models(self) -> None:
         """Run each model that this farm trains or serves, forever."""
-        running: dict[ModelConfig, asyncio.Task[None]] = {}
+        running: dict[tuple[ModelConfig, SignedPackage | None], asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.catalog.follow_revisions())
             while True:
                 catalog = self.catalog.catalog
                 entries = {
-                    self._services.config.describe_model(entry): entry
+                    (self._services.config.describe_model(entry), entry.package): entry
                     for entry in self._list_entries().values()
                 }
-                stopped_tasks = [running.pop(config) for config in running.keys() - entries.keys()]
+                stopped_tasks = [running.pop(key) for key in running.keys() - entries.keys()]
                 for task in stopped_tasks:
                     task.cancel()
                 await asyncio.gather(*stopped_tasks, return_exceptions=True)
                 self.catalog.remove_retired_files()
-                for config in entries.keys() - running.keys():
-                    run = (
-                        self.default.run() if config.is_default else self._run_added(config, entries[config])
-                    )
-                    running[config] = tasks.create_task(run)
+                for key in entries.keys() - running.keys():
+                    config, _ = key
+                    run = self.default.run() if config.is_default else self._run_added(config, entries[key])
+                    running[key] = tasks.create_task(run)
                 while self.catalog.catalog is catalog:
                     await self._services.rounds.changes.wait_for_change(math.inf)
 
@@ -122,14 +127,25 @@ class ModelSet:
         name = config.name
         structlog.contextvars.bind_contextvars(model=name)
         declared = self._services.declarer.add_model(config.model_id)
+        delivered = DeliveredCode(self._services.config, entry, entry.package) if entry.package else None
         delay_s = MIN_RETRY_DELAY_S
         try:
             while True:
                 try:
                     view.tensors = get_table(entry.layout, entry.tensors)
-                    await self._run_until_fault(view, declared)
+                    if delivered is None:
+                        code = find_local_code(self._services.config, config.settings)
+                        await self._run_until_fault(view, declared, code)
+                    else:
+                        code = await self._fetch_code(delivered, declared)
+                        await wait_for_first(
+                            self._run_until_fault(view, declared, code), delivered.enforce_approval()
+                        )
                 except Exception as error:
                     fault = self._record_error(name, declared, error)
+                if delivered and fault is ModelFault.TRAINER_NOT_APPROVED:
+                    await delivered.wait_for_approval()
+                    continue
                 await asyncio.sleep(delay_s)
                 if fault is not ModelFault.TRAINER_NOT_ALLOWED:
                     delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
@@ -138,10 +154,27 @@ class ModelSet:
             self._services.rounds.core.job_times_s.pop(config.model_id, None)
             self._services.declarer.remove_model(declared)
 
-    async def _run_until_fault(self, view: ModelView, declared: DeclaredModel) -> None:
+    async def _fetch_code(self, delivered: DeliveredCode, declared: DeclaredModel) -> TrainerCode:
+        services = self._services
+
+        def fetch_parts(offset: int) -> AsyncGenerator[bytes, None]:
+            send_request = services.backhaul.send_request
+            get_idle_time = services.rounds.get_idle_time
+            return fetch_package_parts(send_request, delivered.package, offset, services.clock, get_idle_time)
+
+        delivered.check_signature(self.catalog.serials)
+        loop = asyncio.get_running_loop()
+        notice = loop.call_later(FETCH_NOTICE_DELAY_S, declared.set_fault, ModelFault.FETCHING_PACKAGE)
+        try:
+            await delivered.download_package(fetch_parts)
+        finally:
+            notice.cancel()
+        return await asyncio.to_thread(delivered.unpack_code)
+
+    async def _run_until_fault(self, view: ModelView, declared: DeclaredModel, code: TrainerCode) -> None:
         config = view.config
         channel_names = self._services.readings.channel_names
-        async with open_trainer(self._services.config, config.settings, channel_names) as trainer:
+        async with open_trainer(self._services.config, config.settings, code, channel_names) as trainer:
             with suppress(OSError):  # Versions then stay in memory.
                 config.directory.mkdir(parents=True, exist_ok=True)
             runner = ModelRunner(self._services, view, trainer, declared)

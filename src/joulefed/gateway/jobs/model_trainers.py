@@ -1,65 +1,66 @@
-"""The trainers of added models. The cluster names one, but only the farm can allow its code."""
+"""The trainers of added models. A replica can name one, but cannot make a gateway run code."""
 
 from collections.abc import AsyncIterator, Sequence
-from contextlib import ExitStack, asynccontextmanager, closing
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from typing import cast
 
-from joulefed.errors import InputError, JoulefedError
+import structlog
+
+from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
-from joulefed.isolation.loading import is_in_directory, load_trainer
-from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, IsolatedTrainer, TrainerCode, run_in_trainer_thread
+from joulefed.gateway.jobs.model_faults import ModelFaultError
+from joulefed.isolation.loading import find_module_file, load_trainer
+from joulefed.isolation.trainer import (
+    DEFAULT_TIMEOUT_S,
+    IsolatedTrainer,
+    MissingModuleError,
+    SandboxError,
+    TrainerCode,
+    run_in_trainer_thread,
+)
+from joulefed.isolation.wheels import imports_torch
 from joulefed.learning.trainer import Trainer, TrainerError
 from joulefed.protocol.models import ModelFault
 from joulefed.protocol.settings import ModelSettings
 from joulefed.runtime.tasks import gather_or_cancel
 
 MAX_PRESTARTED_COUNT = 4  # Of a trainer's processes.
-FAULT_FIXES = {
-    ModelFault.TRAINER_NOT_ALLOWED: "copy the trainer's module into the gateway's trainer_directory",
-    ModelFault.TRAINER_FAILED_TO_LOAD: "install the trainer's dependencies on the gateway",
-    ModelFault.MISSING_CHANNEL: "use a trainer whose channels the default model has too",
-    ModelFault.OTHER_LABEL_RANGE: "add the model with a kind of label that has its trainer's range",
-    ModelFault.JOBS_FAILING: "see `job_failed` in the gateway's log",
-}
+
+logger = structlog.get_logger()
 
 
-class ModelFaultError(JoulefedError):
-    """Only `fault` leaves the farm, because the text can come from the trainer."""
-
-    def __init__(self, fault: ModelFault, detail: str) -> None:
-        super().__init__(detail)
-        self.fault = fault
-
-
-def check_permission(config: GatewayConfig, settings: ModelSettings) -> None:
+def find_local_code(config: GatewayConfig, settings: ModelSettings) -> TrainerCode:
+    """Return the code of a trainer that the farm has installed, or raise ModelFaultError."""
     directory = config.get_trainer_directory()
-    if settings.trainer != config.model.trainer and not is_in_directory(settings.trainer, directory):
+    path = find_module_file(settings.trainer, directory)
+    if path is not None:
+        with suppress(OSError):  # The import reports it.
+            return TrainerCode(directory, uses_torch=imports_torch(path.read_bytes()))
+    elif settings.trainer != config.model.trainer:
         detail = f"trainer={settings.trainer!r} is not MODULE:FACTORY with a module in {directory}"
         raise ModelFaultError(ModelFault.TRAINER_NOT_ALLOWED, detail)
+    return TrainerCode(directory)
 
 
 @asynccontextmanager
 async def open_trainer(
-    config: GatewayConfig, settings: ModelSettings, channel_names: Sequence[str]
+    config: GatewayConfig, settings: ModelSettings, code: TrainerCode, channel_names: Sequence[str]
 ) -> AsyncIterator[Trainer]:
     """Yield the trainer of `settings`, or raise ModelFaultError. The sensors send `channel_names`."""
-    check_permission(config, settings)
     with ExitStack() as stack:
         try:
-            if settings.trainer == ModelSettings().trainer:
+            if (
+                settings.trainer == ModelSettings().trainer
+            ):  # It gets no noise, so `code` must not replace it.
                 trainer = load_trainer(settings)
             else:
-                isolated = stack.enter_context(
-                    closing(IsolatedTrainer(settings, TrainerCode(config.get_trainer_directory())))
-                )
-                await run_in_trainer_thread(DEFAULT_TIMEOUT_S, isolated.load_attributes, trainer=isolated)
-                # A first job that waited for the imports would be late, and lose the model's first round.
-                starts = (
-                    run_in_trainer_thread(DEFAULT_TIMEOUT_S, isolated.start_process, trainer=isolated)
-                    for _ in range(min(config.core_count, MAX_PRESTARTED_COUNT) - 1)
-                )
-                await gather_or_cancel(*starts)
+                isolated = stack.enter_context(closing(IsolatedTrainer(settings, code)))
+                await _start_processes(isolated, code, min(config.core_count, MAX_PRESTARTED_COUNT))
                 trainer = cast(Trainer, isolated)
+        except SandboxError as error:
+            raise ModelFaultError(ModelFault.SANDBOX_UNAVAILABLE, str(error)) from error
+        except MissingModuleError as error:
+            raise ModelFaultError(ModelFault.MISSING_DEPENDENCY, str(error)) from error
         except (InputError, TrainerError) as error:
             raise ModelFaultError(ModelFault.TRAINER_FAILED_TO_LOAD, str(error)) from error
         missing_names = [name for name in trainer.channel_names if name not in channel_names]
@@ -67,3 +68,18 @@ async def open_trainer(
             detail = f"it needs the channel {missing_names[0]!r}, and sensors send {', '.join(channel_names)}"
             raise ModelFaultError(ModelFault.MISSING_CHANNEL, detail)
         yield trainer
+
+
+async def _start_processes(trainer: IsolatedTrainer, code: TrainerCode, count: int) -> None:
+    """A first job that waited for the imports would be late, and lose the model's first round."""
+    await run_in_trainer_thread(DEFAULT_TIMEOUT_S, trainer.load_attributes, trainer=trainer)
+    if code.sandbox is not None:
+        error = await run_in_trainer_thread(DEFAULT_TIMEOUT_S, trainer.run_trial_job, trainer=trainer)
+        if error:
+            logger.warning("trial_job_failed", error=str(error))
+    await gather_or_cancel(
+        *(
+            run_in_trainer_thread(DEFAULT_TIMEOUT_S, trainer.start_process, trainer=trainer)
+            for _ in range(count - 1)
+        )
+    )

@@ -12,6 +12,7 @@ from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.config import MODEL_DIRECTORY_NAME, GatewayConfig
 from joulefed.gateway.hooks import Backhaul
 from joulefed.gateway.store.checked_files import read_checked_file, write_checked_file
+from joulefed.gateway.store.package_serials import PackageSerials
 from joulefed.protocol.messages import Catalog, CatalogEntry, FetchCatalog
 from joulefed.protocol.models import DEFAULT_LABEL_KIND, DEFAULT_MODEL_ID, DEFAULT_MODEL_NAME
 
@@ -46,6 +47,7 @@ def load_catalog(config: GatewayConfig) -> Catalog:
 class ModelCatalog:
     def __init__(self, config: GatewayConfig, backhaul: Backhaul, rounds: RoundTracker, clock: Clock) -> None:
         self.catalog = load_catalog(config)
+        self.serials = PackageSerials(config)
         self._data_directory = config.data_directory
         self._backhaul = backhaul
         self._rounds = rounds
@@ -85,6 +87,7 @@ class ModelCatalog:
             fix = "if this is a new cluster, stop the gateway and delete model* and outbox.sqlite*"
             logger.error("waiting_for_stored_catalog", revision=self.catalog.revision, fix=fix)
         elif catalog != self.catalog:
+            await asyncio.to_thread(self.serials.record_catalog, catalog)
             try:  # First, so that a restart does not undo a promotion that a forecast has shown.
                 await asyncio.to_thread(write_checked_file, self._data_directory / FILE_NAME, catalog)
             except OSError as error:

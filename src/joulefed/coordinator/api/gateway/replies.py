@@ -11,7 +11,7 @@ from joulefed.learning.blocks import Blocks, Values
 from joulefed.learning.packed_values import PackedValues
 from joulefed.learning.steps import StepParts
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.messages import ModelBlocks, ModelStep, Reply, Step
+from joulefed.protocol.messages import ModelBlocks, ModelStep, PackagePart, Reply, Step
 from joulefed.runtime.frames import HEADER_BYTES
 from joulefed.runtime.http import split_chunks
 from joulefed.runtime.tls_server import RECORD_BYTES
@@ -98,7 +98,7 @@ class PackedSelection:
         )
 
 
-def _encode_until_field(reply: ModelBlocks, name: str) -> bytes:
+def _encode_until_field(reply: ModelBlocks | PackagePart, name: str) -> bytes:
     """Return the encoding up to the value of the field `name`, which it moves to the end of the map."""
     fields = msgspec.to_builtins(reply, builtin_types=(bytes,))
     fields.pop(name, None)
@@ -141,10 +141,33 @@ class StepSelection:
         return [message[:FIRST_CHUNK_BYTES], *map(bytes, split_chunks(remainder, CHUNK_BYTES))]
 
 
+@dataclass(frozen=True, slots=True)
+class PackageSelection:
+    """A `PackagePart` reply that refers to the cached wheel. Every version that a round needs goes first."""
+
+    data: memoryview
+    is_urgent: bool = False
+
+    @property
+    def estimated_bytes(self) -> int:
+        return len(self.data)
+
+    @property
+    def size_bytes(self) -> int:
+        return len(self._encode_header()) + len(self.data)
+
+    def encode_chunks(self, prefix: bytes = b"") -> Iterator[bytes | memoryview]:
+        yield prefix + self._encode_header()
+        yield from split_chunks(self.data, CHUNK_BYTES)
+
+    def _encode_header(self) -> bytes:
+        return _encode_until_field(PackagePart(b""), "data") + _HEADER_32.pack(_BIN_32_MARKER, len(self.data))
+
+
 def measure_steps(steps: Iterable[Step]) -> int:
     return sum(len(step.data) + len(step.buffers) for step in steps)
 
 
-ModelReply = ModelSelection | PackedSelection | StepSelection
+ModelReply = ModelSelection | PackedSelection | StepSelection | PackageSelection
 ServiceReply = Reply | ModelReply | msgspec.Raw  # A forwarded reply stays encoded.
 ReplyCallback = Callable[[ServiceReply], None]

@@ -12,7 +12,7 @@ import structlog
 
 from joulefed.coordinator.api.gateway.fetches import FetchQueue, FetchService, require_version
 from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY, Forwarder
-from joulefed.coordinator.api.gateway.replies import ReplyCallback, ServiceReply
+from joulefed.coordinator.api.gateway.replies import PackageSelection, ReplyCallback, ServiceReply
 from joulefed.coordinator.api.gateway.uploads import UploadAdmission
 from joulefed.coordinator.api.gateway.watches import RoundWatches
 from joulefed.coordinator.log.blob_cache import BlobCache
@@ -42,6 +42,7 @@ from joulefed.protocol.messages import (
     Expired,
     FetchCatalog,
     FetchModel,
+    FetchPackage,
     Receipt,
     Refused,
     Rejected,
@@ -51,6 +52,7 @@ from joulefed.protocol.messages import (
     Retry,
     WatchRound,
 )
+from joulefed.protocol.models import MAX_MODEL_COUNT
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason
 from joulefed.protocol.streams import decode_forwarded_request
 from joulefed.runtime.frames import FrameProtocol
@@ -72,6 +74,7 @@ class GatewayService:
         self._fetches = FetchQueue(worker.tracker, FetchService(worker.blobs.read_blob))
         self._receipts = BlobCache(partial(_read_receipts, worker.blobs.read_blob), capacity=4)
         self._registries = BlobCache(partial(_read_registry, worker.blobs.read_blob), capacity=1)
+        self._wheels = BlobCache(partial(_read_wheel, worker.blobs.read_blob), MAX_MODEL_COUNT)
         self._request_counts: Counter[str] = Counter()
         self.gap_detector = ClockGapDetector(worker.config, lambda: worker.membership)
         self._waiting_serials: set[str] = set()
@@ -184,6 +187,8 @@ class GatewayService:
             self._watches.add_watch(sender, request, send_reply)
         elif isinstance(request, FetchCatalog):
             self._start_read(self._read_catalog(sender, request), send_reply)
+        elif isinstance(request, FetchPackage):
+            self._start_read(self._read_package(request), send_reply)
         elif index != self._worker.index:
             self._get_forwarder(index).forward_request(sender, request, send_reply)
         elif owner is None:
@@ -219,7 +224,8 @@ class GatewayService:
             if isinstance(request, Connect):
                 detector.record_first_time(sender, request.unix_time_s)
             must_wait = (
-                not isinstance(request, WatchRound | FetchModel | FetchCatalog) and detector.is_unconfirmed()
+                not isinstance(request, WatchRound | FetchModel | FetchCatalog | FetchPackage)
+                and detector.is_unconfirmed()
             )
         if must_wait and sender.serial not in self._waiting_serials:
             self._waiting_serials.add(sender.serial)
@@ -255,6 +261,23 @@ class GatewayService:
         if control.catalog_revision < request.min_revision:
             return UNAVAILABLE_REPLY
         return build_catalog(control, sender.farm_id)
+
+    async def _read_package(self, request: FetchPackage) -> PackageSelection | Rejected:
+        end = request.offset + request.size_bytes
+        for model in (await self._tracker.read_view()).control.active_models.values():
+            package = model.package
+            if (
+                model.package_blob
+                and package
+                and package.digest == request.digest
+                and end <= package.size_bytes
+            ):
+                return PackageSelection(
+                    (await self._wheels.get_value(model.package_blob))[request.offset : end]
+                )
+        return Rejected(
+            ErrorCode.MALFORMED, f"no unretired model has {end} bytes with digest={request.digest}"
+        )
 
     async def _route_after_read(self, sender: Identity, request: CheckIns) -> ServiceReply:
         require_version(await self._tracker.read_view(), request.min_version)
@@ -304,6 +327,10 @@ def _log_invalid_update(sender: Identity, reply: Retry | Rejected | Refused) -> 
     refusals = reply.refusals if isinstance(reply, Refused) else ()
     if refusals and any(refusal.reason is RefusalReason.INVALID_UPDATE for refusal in refusals):
         structlog.get_logger().warning("invalid_update", farm_id=sender.farm_id, gateway_id=sender.name)
+
+
+async def _read_wheel(read_blob: BlobReader, ref: BlobRef) -> memoryview:
+    return memoryview(await read_blob(ref))
 
 
 async def _read_registry(read_blob: BlobReader, ref: BlobRef) -> Registry:
