@@ -6,7 +6,7 @@ import random
 import sys
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from joulefed.audit.auditor import RemoteLog
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
 from joulefed.deployment.local import LocalCluster
@@ -25,7 +26,7 @@ from joulefed.protocol.messages import RoundChanged, RoundStatus
 from joulefed.protocol.outcomes import PolicyName, RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from tests.faults.devices.farm import DEVICE_TRAINER, DeviceFarm
-from tests.faults.history import History, MemberList, RoundOutcome
+from tests.faults.history import DiskScan, History, MemberList, Outage, RoundOutcome
 from tests.faults.injection.disk import Disk
 from tests.faults.injection.image_disk import ImageDisk
 from tests.faults.injection.network import (
@@ -152,11 +153,6 @@ class Harness:
             wall_time = f"{time.strftime('%H:%M:%S')}.{int(time.time() % 1 * 1000):03d}"
             print(f"{wall_time} {time.monotonic():.3f} {text}", file=file)
 
-    def get_round_id(self) -> int:
-        """Return the newest round of which a gateway has heard."""
-        statuses = (gateway.status for gateway in self.fleet.context.gateways.values())
-        return max((status.round_id for status in statuses if status), default=0)
-
     def find_leader(self) -> Replica:
         return self.find_owner(0)
 
@@ -189,6 +185,43 @@ class Harness:
         while not await self.are_replicas_ready(*names):
             await asyncio.sleep(_POLL_INTERVAL_S)
 
+    @contextlib.contextmanager
+    def record_outage(self, farm_ids: list[str] | None = None) -> Iterator[None]:
+        """Allow rounds to end as `updates_unavailable`, until the replicas are ready after the block."""
+
+        async def end_outage() -> None:
+            await self.wait_until_ready(*self.replicas)
+            outage.end_s = time.monotonic()
+
+        if not self.operator.membership.groups:
+            yield
+            return
+        self.history.outages.append(outage := Outage(time.monotonic(), farm_ids=farm_ids))
+        yield
+        self.fleet.context.start_task(end_outage())
+
+    async def read_payload_floor(self) -> int:
+        """Return the first round whose payloads have not expired for lack of space."""
+        if not self.has_small_quota:
+            return 0
+        view = await retry_until_available(RemoteLog(self.operator).read_view)
+        return max(head.payload_round_id for head in view.heads)
+
+    async def scan_disks(self) -> None:
+        """Record which batches each replica stores. All must be ready, and no member may be changing."""
+        start_s = time.monotonic()
+        membership = await retry_until_available(self.operator.get_membership)
+
+        def read_markers(name: str, partition: int) -> set[bytes] | None:
+            replica = self.replicas[name]
+            return None if replica is self.corrupt_replica else replica.disk.read_markers(partition)
+
+        markers = [
+            [await asyncio.to_thread(read_markers, name, partition) for name in names]
+            for partition, names in enumerate(describe_partitions(membership, start_s).partition_names)
+        ]
+        self.history.disk_scans.append(DiskScan(start_s, markers, await self.read_payload_floor()))
+
     async def start_rounds(self) -> None:
         """Start the replicas and the fleet, and open each round as soon as the previous one has ended."""
         self.cluster.start()
@@ -205,6 +238,7 @@ class Harness:
         await self.fleet.stop()
         await self.fleet.resend_batches()
         await record_outcomes(self.operator, self.history)
+        await self.scan_disks()
 
     def record_sync_times(self) -> None:
         for name, replica in self.machines.items():

@@ -107,6 +107,22 @@ class MemberList(msgspec.Struct):
     partition_names: list[list[str]] = []  # With groups, by partition, in place of `names`.
 
 
+class Outage(msgspec.Struct):
+    """From a fault that may take the majority of a group, until all replicas are ready again."""
+
+    start_s: float
+    end_s: float = float("inf")
+    farm_ids: list[str] | None = None  # Those of the group. None stands for every group.
+
+
+class DiskScan(msgspec.Struct):
+    """The batch markers in the blob files of ready replicas. A corrupt replica has None."""
+
+    start_s: float
+    markers: list[list[set[bytes] | None]]  # By partition, for each of its replicas.
+    payload_round_id: int = 0  # As in `MemberList`.
+
+
 class Pause(msgspec.Struct):
     """No round after `round_id`, which the operator's call returned, opens before `end_s`."""
 
@@ -195,7 +211,8 @@ class History(msgspec.Struct):
     # By replica and batch marker: when an fsync of a file that contains the marker first returned.
     sync_times_s: dict[str, dict[bytes, float]] = {}
     member_lists: list[MemberList] = []  # After each change. The first members are `replica_count` replicas.
-    outage_round_ids: set[int] = set()  # In these, a group may have been without its majority.
+    outages: list[Outage] = []
+    disk_scans: list[DiskScan] = []
     may_expire: bool = False  # Whether retention can delete a round during the run.
     requested_rollbacks: list[int] = []  # The source version of each.
     confirmed_rollbacks: list[int] = []

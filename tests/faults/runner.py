@@ -1,6 +1,7 @@
 """Runs one fault schedule and checks its history."""
 
 import asyncio
+import contextlib
 import random
 import statistics
 import time
@@ -26,6 +27,7 @@ from tests.faults.workload.model_changes import ModelOperator
 
 # A stage that takes longer has stalled. This is no performance limit: CI shares two cores.
 STAGE_TIMEOUT_S = 120.0
+_DIAGNOSIS_TIMEOUT_S = 45.0
 
 
 class Result(msgspec.Struct):
@@ -83,7 +85,13 @@ async def run_schedule(schedule: Schedule, directory: Path) -> Result:
             result.counts["versions.without_payloads"] = report.skipped_count
         except StageError as error:
             result.errors.append(str(error))
+            if harness.fleet.context.tasks:  # The fleet still runs.
+                with contextlib.suppress(StageError):  # The outcomes often explain the stall.
+                    await run_stage(
+                        harness, "read outcomes", harness.complete_history(), _DIAGNOSIS_TIMEOUT_S
+                    )
         result.errors += [f"client: {error!r}" for error in harness.fleet.context.errors]
+        harness.log_event("stage: stop")
     save_history(directory / "history.msgpack", harness.history)
     result.violations = check_history(load_history(directory / "history.msgpack"))
     result.counts += harness.counts
@@ -177,10 +185,9 @@ async def publish_first_round(harness: Harness, device_transports: Sequence[str]
 
 async def _inject_faults(harness: Harness, schedule: Schedule) -> None:
     async def inject_fault(kind: str, fault: Fault) -> None:
-        first_round_id = harness.get_round_id()
-        await FAULT_KINDS[kind](fault)
-        if harness.operator.membership.groups and (kind in OUTAGE_KINDS or not is_sequential):
-            harness.history.outage_round_ids.update(range(first_round_id, harness.get_round_id() + 2))
+        is_outage = kind in OUTAGE_KINDS or not fault.is_alone
+        with harness.record_outage() if is_outage else contextlib.nullcontext():
+            await FAULT_KINDS[kind](fault)
         harness.log_event(f"healed: {kind} on {fault.target.name}")
 
     tasks = []
@@ -193,7 +200,13 @@ async def _inject_faults(harness: Harness, schedule: Schedule) -> None:
         # With negative indexes for `staging_steps`, the other steps' generators do not depend on them.
         for index, step in enumerate(steps, start=-len(schedule.staging_steps)):
             generator = random.Random(f"{schedule.setup.seed}/{index}")
-            is_alone = is_sequential and await harness.are_replicas_ready(*harness.replicas)
+            if step.kind in GROUP_KINDS:  # No other step overlaps these.
+                await run_stage(
+                    harness, f"rejoin before {step.kind}", harness.wait_until_ready(*harness.replicas)
+                )
+                is_alone = True
+            else:
+                is_alone = is_sequential and await harness.are_replicas_ready(*harness.replicas)
             replica = await wait_for_trigger(harness, step.trigger, generator)
             fault = Fault(harness, replica or harness.find_leader(), step.duration_s, generator, is_alone)
             if step.targets_peer:

@@ -44,7 +44,7 @@ class Schedule(msgspec.Struct, frozen=True):
 QUICK_SETUP = Setup(deadline_s=3000.0, fleet=FleetShape(sensor_count=160, farm_count=5))
 SINGLE_UPDATE_SUMS_BYTES = 4096  # As `max_inline_sums_bytes`, it mixes staged and inline batches.
 
-RESTORE_KINDS = {function.__name__ for function in RESTORES}
+RESTORE_KINDS = {function.__name__ for function in RESTORES} | {"restore_voters", "restore_during_move"}
 _COMMON_TRIGGERS = [trigger for trigger in Trigger if trigger is not Trigger.BATCH_WRITTEN]
 _ROUND_TRIGGERS = (Trigger.ANNOUNCED, Trigger.WAKE_STORM, Trigger.UPLOAD_PEAK)
 _STAGING_KINDS = (
@@ -73,6 +73,11 @@ _GROUP_NEUTRAL_KINDS = (
     "block_blob_traffic",
     "delay_swaps",
     "lose_peer_replies",
+    "cut_one_link_for_a_round",
+    "restart_replicas_in_turn",
+    "throttle_replica",
+    "slow_down_link",
+    "slow_down_disk_of_owner",
 )
 
 

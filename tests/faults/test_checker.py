@@ -14,11 +14,13 @@ from joulefed.protocol.settings import ModelLayout, RoundSettings
 from tests.faults.checker import check_history
 from tests.faults.history import (
     DeviceSensor,
+    DiskScan,
     Exchange,
     Exclusion,
     History,
     Measurement,
     MemberList,
+    Outage,
     Pause,
     Quarantine,
     RaisedReserve,
@@ -210,6 +212,10 @@ BREACHES = [
     ("saved.no_majority", lambda history: history.sync_times_s.update(b={MARKER: 21.5})),
     ("saved.no_majority", lambda history: replace_member(history, 1.0, 2.0)),
     ("saved.no_majority_after_change", lambda history: replace_member(history, 30.0, 40.0)),
+    (
+        "saved.no_majority_on_disks",
+        lambda history: history.disk_scans.append(DiskScan(50.0, [[{MARKER}, set(), set()]] * 2)),
+    ),
     ("saved.stored_twice", lambda history: add_acceptance(history, sequence=2)),
     ("saved.stored_twice", lambda history: add_acceptance(history, sums=bytes(8))),
     ("saved.lost_update", lambda history: add_refusal(history, RefusalReason.LATE)),
@@ -273,6 +279,30 @@ BREACHES = [
 def test_new_farm_lowers_the_share_only_for_later_jobs(history, connected_at_s, is_exceeded):
     exceed_share_beside_idle_sensors(history, connected_at_s)
     assert ("share.jobs_exceeded" in {violation.rule for violation in check_history(history)}) == is_exceeded
+
+
+@pytest.mark.parametrize(
+    ("outage", "deadline_after_s", "is_true"),
+    [
+        (Outage(25.0, 35.0, ["farm"]), 20.0, True),
+        (Outage(25.0, 35.0, ["other"]), 20.0, False),
+        (Outage(25.0, 29.0), 20.0, False),  # The group was back before the deadline.
+        (Outage(45.0), 20.0, False),
+        (Outage(25.0), 60.0, False),  # The leader did not wait for the deadline.
+    ],
+)
+def test_updates_are_unavailable_only_if_their_group_is_lost_at_the_deadline(
+    history, outage, deadline_after_s, is_true
+):
+    reply = history.exchanges[1].reply
+    history.exchanges[1].reply = replace(
+        reply, status=replace(reply.status, deadline_after_s=deadline_after_s)
+    )
+    del history.exchanges[-1]
+    add_status(history, 1, RoundPhase.ABANDONED, 0)
+    change_outcome(history, phase=RoundPhase.ABANDONED, version=0, abandon_reason="updates_unavailable")
+    history.outages.append(outage)
+    assert [item.rule for item in check_history(history)] == ["whole.false_unavailability"] * (not is_true)
 
 
 def test_correct_history_has_no_violation(history):

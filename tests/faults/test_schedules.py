@@ -66,6 +66,12 @@ SCHEDULES = {
         replace(QUICK_SETUP, defers_checkpoints=True),
         [Step("kill_replica", Trigger.PUBLISHED, 0.5), Step("cut_all_power", Trigger.UPLOAD_PEAK, 0.5)],
     ),
+    "groups": (
+        replace(
+            QUICK_SETUP, replica_count=6, partition_count=3, replica_overrides={"worker_process_count": 1}
+        ),
+        [Step("lose_zone_during_move", Trigger.PUBLISHED, 0.5)],
+    ),
     "empty_disk": (
         replace(QUICK_SETUP, partition_count=1),
         [Step("leave_majority_with_empty_disk", Trigger.UPLOAD_PEAK, 0.0)],
@@ -120,6 +126,8 @@ def test_promises_hold_and_rounds_resume(name, tmp_path):
         assert result.counts["payloads.written"] > 0
     if name == "dense_batches":
         assert result.counts["admissions.send"] > 0 and result.counts["admissions.omit_content"] > 0
+    if name == "groups":
+        assert result.counts["changes.copying.overlapped"] == 1
     if schedule.setup.defers_checkpoints:
         assert result.counts["rounds.archived_without_checkpoint"] > 0
     if schedule.setup.fleet.declares_sensors:

@@ -36,7 +36,7 @@ from tests.faults.checker.hand_overs import check_deliveries, check_hand_overs, 
 from tests.faults.checker.labels import check_labels
 from tests.faults.checker.liveness import check_liveness
 from tests.faults.checker.models import check_model_jobs, check_model_outcomes, select_model
-from tests.faults.checker.saved import check_majority_sync, check_receipts, check_versions
+from tests.faults.checker.saved import check_disk_scans, check_majority_sync, check_receipts, check_versions
 from tests.faults.checker.shares import check_farm_counts, check_job_shares
 from tests.faults.checker.standbys import check_standbys
 from tests.faults.checker.whole import (
@@ -45,6 +45,7 @@ from tests.faults.checker.whole import (
     check_final_answers,
     check_quorums,
     check_refusals,
+    check_unavailable_updates,
 )
 from tests.faults.history import History
 
@@ -59,12 +60,14 @@ _CHECKS = (
     check_capacities,
     check_cell_allowances,
     check_majority_sync,
+    check_disk_scans,
     check_receipts,
     check_round_statuses,
     check_rollbacks,
     check_duplicates,
     check_acceptances,
     check_refusals,
+    check_unavailable_updates,
     check_standbys,
     check_final_answers,
     check_relayed_jobs,

@@ -30,7 +30,9 @@ def check_majority_sync(evidence: Evidence) -> Iterator[Violation]:
     lists = [MemberList(list(history.sync_times_s)[: history.replica_count], 0.0, 0.0), *history.member_lists]
     ends_s = [*(item.completed_at_s for item in lists[1:]), float("inf")]
     for upload in evidence.acknowledged:
-        farm_id = upload.attempts[0].farm_id
+        farm_hash = int.from_bytes(blake3(upload.attempts[0].farm_id.encode()).digest(8), "little")
+        # A split leaves the earlier batches in the log of the parent.
+        partitions = {farm_hash % len(item.partition_names) for item in lists if item.partition_names}
         for marker in find_markers(upload.batch.sums)[:1]:
             times_s = {
                 name: times_s.get(marker, float("inf")) for name, times_s in history.sync_times_s.items()
@@ -41,7 +43,7 @@ def check_majority_sync(evidence: Evidence) -> Iterator[Violation]:
                 if item.requested_at_s < upload.acknowledged_at_s and upload.attempts[0].sent_at_s < end_s
             ]
             if not any(
-                _is_on_majority(item, farm_id, times_s, upload.acknowledged_at_s) for item in possible
+                _is_on_majority(item, partitions, times_s, upload.acknowledged_at_s) for item in possible
             ):
                 detail = (
                     f"{upload} was acknowledged at {upload.acknowledged_at_s:.3f}, and synced at {times_s}"
@@ -53,17 +55,37 @@ def check_majority_sync(evidence: Evidence) -> Iterator[Violation]:
                     is_due
                     and upload.batch.round_id >= item.payload_round_id
                     and not evidence.may_expire(upload.batch, item.completed_at_s)
-                    and not _is_on_majority(item, farm_id, times_s, item.completed_at_s)
+                    and not _is_on_majority(item, partitions, times_s, item.completed_at_s)
                 ):
                     yield Violation(
                         "saved.no_majority_after_change", f"{upload} is synced at {times_s}, in {item}"
                     )
 
 
-def _is_on_majority(members: MemberList, farm_id: str, sync_times_s: dict[str, float], time_s: float) -> bool:
-    lists = members.partition_names or [members.names]
-    names = lists[int.from_bytes(blake3(farm_id.encode()).digest(8), "little") % len(lists)]
-    return 2 * sum(sync_times_s[name] < time_s for name in names) > len(names)
+def _is_on_majority(
+    members: MemberList, partitions: set[int], sync_times_s: dict[str, float], time_s: float
+) -> bool:
+    lists = [names for index, names in enumerate(members.partition_names) if index in partitions]
+    return any(
+        2 * sum(sync_times_s[name] < time_s for name in names) > len(names)
+        for names in lists or [members.names]
+    )
+
+
+def check_disk_scans(evidence: Evidence) -> Iterator[Violation]:
+    """A marked batch is still on a majority after lost disks and moves. An fsync cannot show that."""
+    for scan in evidence.history.disk_scans:
+        for upload in evidence.acknowledged:
+            is_due = (
+                upload.acknowledged_at_s < scan.start_s and upload.batch.round_id >= scan.payload_round_id
+            )
+            if not is_due or evidence.may_expire(upload.batch, scan.start_s):
+                continue
+            for marker in find_markers(upload.batch.sums)[:1]:
+                holders = [[item is None or marker in item for item in disks] for disks in scan.markers]
+                if not any(2 * sum(flags) > len(flags) for flags in holders):
+                    detail = f"at {scan.start_s:.1f}, {upload} has {holders=}, by partition"
+                    yield Violation("saved.no_majority_on_disks", detail)
 
 
 def check_receipts(evidence: Evidence) -> Iterator[Violation]:

@@ -74,15 +74,19 @@ def check_job_shares(evidence: Evidence) -> Iterator[Violation]:
 
 
 def _find_training_gateways(evidence: Evidence, round_id: int, model_id: int) -> dict[str, str]:
-    """Return the farm of each gateway that could certainly train an added model throughout the round."""
+    """Return the farm of each gateway that could certainly train an added model throughout the round.
+
+    The history does not say when each trial was in force. So for a model that had one, only a job shows that.
+    """
     history = evidence.history
+    was_limited = any(limit.model_id == model_id for limit in history.model_limits)
     gateway_ids = {
         job.gateway_id for job in history.told_jobs if (job.round_id, job.model_id) == (round_id, model_id)
     }
     return {
         exchange.gateway_id: exchange.farm_id
         for exchange in history.select_exchanges(Declare, Declared)
-        if exchange.gateway_id in gateway_ids
+        if (exchange.gateway_id in gateway_ids or not was_limited)
         and exchange.reply.status.round_id < round_id
         and any(item.model_id == model_id for item in exchange.request.models)
     }

@@ -15,6 +15,7 @@ from joulefed.protocol.messages import (
     Refused,
     Rejected,
 )
+from joulefed.protocol.operator import AbandonReason
 from joulefed.protocol.outcomes import RefusalReason, RoundPhase
 from tests.faults.checker.batches import decode_batch
 from tests.faults.checker.evidence import Evidence, Violation
@@ -24,7 +25,7 @@ from tests.faults.history import Exchange, History
 def check_quorums(evidence: Evidence) -> Iterator[Violation]:
     """A round is published if and only if its acknowledged updates reach its quorum.
 
-    The exception is a round during which a group may have lost its majority, if the cluster says so.
+    `check_unavailable_updates` verifies the one exception.
     """
     settings = evidence.history.settings
     for outcome in evidence.history.rounds:
@@ -39,11 +40,47 @@ def check_quorums(evidence: Evidence) -> Iterator[Violation]:
                 yield Violation("whole.below_quorum", detail)
             if update_count != outcome.update_count:
                 yield Violation("whole.wrong_update_count", detail)
-        elif update_count >= outcome.quorum and not (
-            outcome.abandon_reason == "updates_unavailable"
-            and outcome.round_id in evidence.history.outage_round_ids
-        ):
+        elif update_count >= outcome.quorum and outcome.abandon_reason != AbandonReason.UPDATES_UNAVAILABLE:
             yield Violation("whole.quorum_abandoned", detail)
+
+
+def check_unavailable_updates(evidence: Evidence) -> Iterator[Violation]:
+    """`updates_unavailable` needs a group that has some of the updates, and no majority at the deadline."""
+    history = evidence.history
+    for outcome in history.rounds:
+        for part in outcome.models or [outcome]:
+            if part.abandon_reason != AbandonReason.UPDATES_UNAVAILABLE:
+                continue
+            key = (outcome.round_id, part.model_id if outcome.models else 0)
+            farm_ids = {
+                upload.attempts[0].farm_id
+                for upload in evidence.acknowledged
+                if (upload.batch.round_id, upload.batch.model_id) == key
+            }
+            deadline_s, ended_at_s = _find_deadline_and_end(history, outcome.round_id)
+            has_outage = any(
+                outage.start_s < ended_at_s
+                and deadline_s < outage.end_s
+                and (outage.farm_ids is None or farm_ids.intersection(outage.farm_ids))
+                for outage in history.outages
+            )
+            if ended_at_s < deadline_s or not has_outage:
+                detail = f"round {outcome.round_id} has {part}, {deadline_s=:.1f} and {ended_at_s=:.1f}"
+                yield Violation("whole.false_unavailability", detail)
+
+
+def _find_deadline_and_end(history: History, round_id: int) -> tuple[float, float]:
+    """Return a lower bound on the round's deadline, and an upper bound on its end."""
+    deadline_s, ended_at_s = 0.0, float("inf")
+    for exchange in history.exchanges:
+        status = getattr(exchange.reply, "status", None)
+        if status is None or status.round_id < round_id:
+            continue
+        if status.round_id > round_id or status.phase in (RoundPhase.PUBLISHED, RoundPhase.ABANDONED):
+            ended_at_s = min(ended_at_s, exchange.received_at_s)
+        elif status.deadline_after_s:
+            deadline_s = max(deadline_s, exchange.sent_at_s + status.deadline_after_s / history.time_scale)
+    return deadline_s, ended_at_s
 
 
 def check_acceptances(evidence: Evidence) -> Iterator[Violation]:

@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from tests.faults.injection.control import SYNC_LOG_NAME, Control
+from tests.faults.markers import find_markers
 
 _SCANNED_BYTES = 2**23  # etcd preallocates 64 MiB of log, of which a short run uses the start.
 _FLIP_COUNT = 8
@@ -104,6 +105,15 @@ class Disk:
             for entry in reversed(self._read_sync_log())
             for marker in entry.get("markers", ())
         }
+
+    def read_markers(self, partition: int) -> set[bytes]:
+        """Return the batch markers in the blob files of `partition`. The replica may be running."""
+        markers = set()
+        for directory, _, file_names in os.walk(self.directory / "blobs" / str(partition)):
+            for file_name in file_names:
+                with contextlib.suppress(FileNotFoundError):
+                    markers.update(find_markers(Path(directory, file_name).read_bytes()))
+        return markers
 
     def _read_sync_log(self) -> list[dict]:
         entries = []

@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import AsyncIterator, Callable, Container
 
 from tests.faults.injection.network import Flow, Rule, Service
+from tests.faults.injection.replica import Replica
 from tests.faults.kinds.fault import Fault
 from tests.faults.kinds.networks import is_peer_flow
 from tests.faults.kinds.processes import kill_at_once, restart_repeatedly, start_in_random_order
@@ -169,6 +170,13 @@ async def _leave_stale_majority(
         await asyncio.sleep(STALE_MAJORITY_S + fault.duration_s)
         for witness in witnesses:
             witness.start()
+
+
+async def replace_disk(fault: Fault, replica: Replica) -> None:
+    """Give the stopped `replica` an empty disk, or an old one if it has any."""
+    old_disk = fault.generator.choice([None, *replica.disk.copies[-1:]])
+    fault.harness.log_event(f"{replica.name} gets an {'old' if old_disk else 'empty'} disk")
+    await asyncio.to_thread(replica.disk.restore_copy if old_disk else replica.disk.erase)
 
 
 @contextlib.asynccontextmanager

@@ -7,7 +7,6 @@ import asyncio
 import contextlib
 import time
 
-from joulefed.audit.auditor import RemoteLog
 from joulefed.errors import InputError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.membership import MemberState
@@ -108,9 +107,7 @@ async def return_to_pilot(fault: Fault) -> None:
 
 async def complete_change(fault: Fault, change: MemberList) -> None:
     change.completed_at_s = time.monotonic()
-    if fault.harness.has_small_quota:
-        view = await retry_until_available(RemoteLog(fault.harness.operator).read_view)
-        change.payload_round_id = max(head.payload_round_id for head in view.heads)
+    change.payload_round_id = await fault.harness.read_payload_floor()
 
 
 async def _interrupt_each_step(fault: Fault, replica: Replica, last_state: MemberState | None) -> None:
@@ -136,11 +133,16 @@ async def interrupt_change(fault: Fault, step: str, *candidates: Replica) -> Non
     members = list(harness.replicas.values())
     targets = [item for item in (*candidates, harness.find_leader()) if item in members]
     # With one of four replicas gone for good, a crashed one needs an operator.
-    kinds = _STALLS + _CRASHES * all(item in members for item in candidates)
+    is_any_gone = any(item not in members for item in candidates)
+    kinds = _STALLS + _CRASHES * (not is_any_gone)
     kind, target = generator.choice(kinds), generator.choice([*targets, generator.choice(members)])
     harness.log_event(f"interruption: {kind.__name__} on {target.name} at {step}")
     harness.counts[f"changes.{step}.{kind.__name__}"] += 1
-    await kind(Fault(harness, target, generator.uniform(0.1, 4.0), generator))
+    is_outage = is_any_gone or kind is disks.cut_all_power
+    if harness.operator.membership.groups and not is_outage:
+        is_outage = not await harness.are_replicas_ready(*harness.replicas)
+    with harness.record_outage() if is_outage else contextlib.nullcontext():
+        await kind(Fault(harness, target, generator.uniform(0.1, 4.0), generator))
 
 
 FAULT_KINDS = (

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import AsyncIterator, Sequence
 
 from joulefed.errors import JoulefedError, UnavailableError
@@ -15,6 +16,7 @@ from tests.faults.kinds.fault import Fault
 _THROTTLE_PERIOD_S = 0.1
 _CPU_FRACTION = 0.15
 _MIN_COMMON_THROTTLE_S = 5.0  # Longer than a replica needs to find itself slow.
+_MIN_CUT_OFF_S = 8.0  # A replica that only times out now and then must be named.
 _POLL_INTERVAL_S = 0.25
 
 
@@ -69,15 +71,18 @@ async def slow_down_disk_of_owner(fault: Fault) -> None:
 
 
 async def _require_handover(fault: Fault, may_be_cut_off: bool = False) -> None:
-    """A link can be so slow that no request crosses it. The status then shows the replica as not ready."""
+    """A link can be so slow that no request crosses it. The replica then stays unready instead of slow."""
     name = fault.target.name
+    ready_at_s = time.monotonic()
     while fault.is_alone:
         status = await _read_status(fault)
         is_named = any(replica.name == name for replica in status.slow_replicas)
-        is_cut_off = may_be_cut_off and not is_named and not await fault.harness.are_replicas_ready(name)
+        if is_named or not may_be_cut_off or await fault.harness.are_replicas_ready(name):
+            ready_at_s = time.monotonic()
+        is_cut_off = time.monotonic() > ready_at_s + _MIN_CUT_OFF_S
         if name not in status.owners and (is_named or is_cut_off):
             fault.harness.log_event(f"{name} owns nothing; slow_replicas={status.slow_replicas}")
-            fault.harness.counts["handovers"] += 1
+            fault.harness.counts["handovers" if is_named else "handovers.cut_off"] += 1
             break
         await asyncio.sleep(_POLL_INTERVAL_S)
     await fault.require_progress()
