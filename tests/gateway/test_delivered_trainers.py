@@ -3,6 +3,7 @@
 import asyncio
 import math
 import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -23,7 +24,7 @@ from joulefed.protocol.settings import ModelSettings
 from tests.gateway.test_several_models import get_mean_update, run_offload, wait_for_fault
 from tests.support.added_models import create_entry, wait_until_trainable
 from tests.support.gateway_farm import create_readings
-from tests.support.packages import TRAINER_NAME, create_trainer_wheel
+from tests.support.packages import TRAINER_NAME, create_trainer_wheel, create_wheel
 from tests.support.waiting import wait_until
 
 WHEEL = create_trainer_wheel()
@@ -118,7 +119,7 @@ async def test_altered_package_is_refused_and_fetched_again(farm, set_models, pu
     farm.coordinator.wheels[entry.package.digest] = WHEEL[:-1] + b"x"
     set_models(entry)
     await wait_for_fault(farm, 1, ModelFault.PACKAGE_INVALID)
-    assert not (farm.directory / "gateway/models/new/code").exists()
+    assert not list(farm.directory.rglob("delivered_trainer.py"))
     farm.coordinator.wheels[entry.package.digest] = WHEEL
     await wait_until_trainable(farm, 1)
 
@@ -169,7 +170,7 @@ async def test_download_resumes_after_a_restart_and_is_not_repeated(
     fetched_bytes = sum(request.size_bytes for request in coordinator.list_requests(FetchPackage))
     assert fetched_bytes == entry.package.size_bytes - stored_bytes
 
-    (path.parent / "code/delivered_trainer.py").write_text("raise SystemExit")
+    (path.with_suffix("") / "delivered_trainer.py").write_text("raise SystemExit")
     await restart_gateway(farm)
     await wait_until_trainable(farm, 1)
     assert not coordinator.list_requests(FetchPackage)
@@ -192,6 +193,24 @@ async def test_farm_can_require_and_withdraw_its_approval(farm, set_models, publ
     assert 1 not in gateway.models.added
 
 
+async def test_unapproved_package_with_the_same_name_does_not_replace_running_code(
+    farm, set_models, publish_wheel, authority
+):
+    approved = sign_with_serial(authority, publish_wheel(), 1)
+    other = sign_with_serial(
+        authority, publish_wheel(create_trainer_wheel("raise SystemExit"), model_id=2), 2
+    )
+    path = farm.directory / "approved.txt"
+    path.write_text(approved.package.digest)
+    gateway = await farm.start_gateway(approved_trainers=path)
+    set_models(approved)
+    await wait_until_trainable(farm, 1)
+    set_models(approved, other)
+    await wait_for_fault(farm, 2, ModelFault.TRAINER_NOT_APPROVED)
+    new_trainer = gateway.models.added[1].trainer.private_trainer  # It has no process yet.
+    assert new_trainer.initialize_weights().mean() == 0.5
+
+
 async def test_each_cause_leaves_as_a_fixed_code(farm, set_models, publish_wheel):
     await farm.start_gateway()
     lazy_import = "def train(*_):\n    import secret_library\nDeliveredTrainer.train_slice = train"
@@ -202,6 +221,7 @@ async def test_each_cause_leaves_as_a_fixed_code(farm, set_models, publish_wheel
         (create_trainer_wheel("raise ValueError('secret')"), ModelFault.TRAINER_FAILED_TO_LOAD),
         (create_trainer_wheel(f"open({str(farm.tls.key)!r})"), ModelFault.TRAINER_FAILED_TO_LOAD),
         (b"a secret, and not a wheel", ModelFault.PACKAGE_INVALID),
+        (create_wheel({"other_module.py": ""}), ModelFault.PACKAGE_INVALID),
         (WHEEL, ModelFault.PACKAGE_NOT_STORED),
     ]
     (farm.directory / "gateway/models").mkdir()
@@ -222,7 +242,7 @@ async def test_code_does_not_run_without_a_sandbox(farm, set_models, publish_whe
     monkeypatch.setattr(
         delivered_code,
         "Sandbox",
-        lambda private_paths: Sandbox((farm.directory / "gateway/models/new/code",)),
+        lambda private_paths: Sandbox((Path(np.__file__),)),
     )
     await farm.start_gateway()
     set_models(publish_wheel(create_trainer_wheel(f"open({str(farm.directory / 'ran')!r}, 'w')")))

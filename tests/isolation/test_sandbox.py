@@ -169,6 +169,30 @@ def test_no_code_runs_if_the_sandbox_would_include_a_private_path(tmp_path):
     assert not (tmp_path / "ran").exists()
 
 
+RESTRICTED_GATEWAY = """
+import ctypes, errno, pathlib, sys
+from tests.isolation.test_sandbox import Probe, Sandbox, TrainerError
+library = ctypes.CDLL("libseccomp.so.2")
+library.seccomp_init.restype = ctypes.c_void_p
+context = ctypes.c_void_p(library.seccomp_init(0x7FFF0000))
+for name in sys.argv[2:]:
+    number = library.seccomp_syscall_resolve_name(name.encode())
+    assert library.seccomp_rule_add(context, 0x50000 | errno.ENOSYS, number, 0) == 0
+assert library.seccomp_load(context) == 0
+try:
+    Probe(pathlib.Path(sys.argv[1]), Sandbox()).run_source(f"open({sys.argv[1] + '/created'!r}, 'w')")
+except TrainerError as error:
+    print(type(error).__name__, error)
+"""
+
+
+def test_kernel_without_either_mechanism_runs_nothing(tmp_path):
+    command = [sys.executable, "-c", RESTRICTED_GATEWAY, tmp_path, "landlock_create_ruleset", "unshare"]
+    output = subprocess.check_output(command, cwd=Path(__file__).parents[2], text=True)
+    assert output.startswith("SandboxError") and "Landlock" in output and "user namespace" in output
+    assert not (tmp_path / "created").exists()
+
+
 def test_missing_module_is_named(probe):
     with pytest.raises(MissingModuleError, match="imports 'absent_module', which is not installed"):
         probe.run_source("import absent_module")

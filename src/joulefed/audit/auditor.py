@@ -125,6 +125,9 @@ async def audit_log(
     """With `config`, a long log is checked in parallel processes that connect with it."""
     read_blob = cache_blobs(read_blob)  # Each task replays from a checkpoint, which can be rounds earlier.
     records = await _read_records(read_blob, view, round_limit)
+    for model in view.control.models.values():
+        if model.package_blob is not None and not model.is_deleted:
+            await read_blob(model.package_blob)
     step = max(PARTITION_ROUNDS_PER_TASK // len(view.heads), 1)
     selections = [slice(start, start + step + 1) for start in range(0, max(len(records) - 1, 1), step)]
     tasks = [(view, records, selections[-1])]

@@ -50,18 +50,14 @@ def parse_trainer_file(option: str) -> TrainerPackage | None:
     if match is None:
         return None
     data = read_package(Path(match["path"]))
-    sources = {
-        name.removesuffix(".py").removesuffix("/__init__").replace("/", "."): content
-        for name, content in Wheel(data).files.items()
-        if name.endswith(".py")
-    }
+    wheel = Wheel(data)
+    sources = wheel.sources
     name = match["name"] or ""
+    if name and ":" not in name and len(sources) == 1:
+        name = f"{next(iter(sources))}:{name}"
     if ":" in name:
-        if name.partition(":")[0] not in sources:
-            raise InputError(f"{match['path']} has no module {name.partition(':')[0]!r}")
+        wheel.check_trainer_name(name)
         return TrainerPackage(data, name)
-    if name and len(sources) == 1:
-        return TrainerPackage(data, f"{next(iter(sources))}:{name}")
     candidates = [
         f"{module_name}:{factory_name}"
         for module_name, source in sources.items()

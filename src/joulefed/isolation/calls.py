@@ -117,7 +117,7 @@ def decode_reply(method_name: str, message: bytearray) -> object:
             return msgspec.msgpack.decode(content, type=Failure)
         result_type = _RESULT_TYPES.get(method_name, Any)
         result = msgspec.msgpack.decode(content, type=result_type, dec_hook=_decode_array)
-    except (msgspec.DecodeError, RecursionError, OverflowError) as error:
+    except (msgspec.DecodeError, RecursionError, OverflowError, MemoryError) as error:
         raise ValueError(str(error)[:MAX_CAUSE_LENGTH]) from error
     if method_name == "train_slice":
         return TrainedSlice(*result)

@@ -31,6 +31,7 @@ def start_interpreter(descriptors: Sequence[int], output_descriptor: int, is_san
     if is_sandboxed:
         environment = {name: os.environ[name] for name in _SANDBOX_VARIABLE_NAMES if name in os.environ}
         environment["USER"] = "trainer"  # The sandbox has no /etc/passwd.
+        environment["TORCHINDUCTOR_CACHE_DIR"] = "/"  # A fork server's import must not need a writable disk.
     # A job is planned for one core, and a BLAS thread pool in each process would cost memory.
     environment.setdefault("OMP_NUM_THREADS", "1")
     environment["PYTHONPATH"] = os.pathsep.join(sys.path)

@@ -32,7 +32,6 @@ _UNCONDITIONAL_NAMES = """
 _ACTION_ALLOW = 0x7FFF0000
 _ACTION_ERRNO = 0x00050000
 _MASKED_EQUAL = 7
-_UNKNOWN_NUMBER = -1
 _INT_MASK = 0xFFFFFFFF  # The kernel ignores the upper half of an `int` argument.
 _CLONE_THREAD = 0x00010000
 _SOCKET_TYPE_MASK = 0xF
@@ -96,7 +95,7 @@ def restrict_system_calls() -> None:
         raise OSError("seccomp_init failed")
     for rule in _iterate_rules():
         number = library.seccomp_syscall_resolve_name(rule.name.encode())
-        if number == _UNKNOWN_NUMBER:
+        if number < 0:
             continue
         comparison = _Comparison(rule.argument_index or 0, _MASKED_EQUAL, rule.mask, rule.value)
         comparison_count = int(rule.argument_index is not None)

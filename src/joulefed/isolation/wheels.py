@@ -68,8 +68,25 @@ class Wheel:
             raise InputError(f"the package is not a valid wheel: {error}") from error
 
     @property
+    def sources(self) -> dict[str, bytes]:
+        """By module name."""
+        return {
+            name.removesuffix(".py").removesuffix("/__init__").replace("/", "."): content
+            for name, content in self.files.items()
+            if name.endswith(".py")
+        }
+
+    @property
     def uses_torch(self) -> bool:
-        return any(imports_torch(content) for name, content in self.files.items() if name.endswith(".py"))
+        return any(map(imports_torch, self.sources.values()))
+
+    def check_trainer_name(self, trainer_name: str) -> None:
+        """Raise InputError unless the factory is in this wheel, which is what a farm has approved."""
+        module_name, _, factory_name = trainer_name.partition(":")
+        if module_name not in self.sources:
+            raise InputError(f"the package has no module {module_name!r}")
+        if not factory_name.isidentifier():
+            raise InputError(f"{factory_name!r} is not the name of a class or function")
 
     def find_unmet_requirement(self) -> str | None:
         """Describe the first of its requirements that this environment does not meet."""

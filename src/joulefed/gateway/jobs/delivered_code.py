@@ -17,7 +17,6 @@ from joulefed.protocol.messages import CatalogEntry
 from joulefed.protocol.models import ModelFault
 from joulefed.protocol.packages import SignedPackage
 
-CODE_DIRECTORY_NAME = "code"
 APPROVAL_INTERVAL_S = 2.0  # Real seconds.
 
 
@@ -29,9 +28,9 @@ class DeliveredCode:
         self._config = config
         self._entry = entry
         self._directory = config.describe_model(entry).directory
-        self._path = (
-            self._directory / f"{package.digest}.whl"
-        )  # Shorter than the package during its download.
+        self._path = self._directory / f"{package.digest}.whl"  # Incomplete during its download.
+        # By digest, so that a second entry with this name cannot replace approved code while it runs.
+        self._code_directory = self._directory / package.digest
 
     def check_signature(self, serials: PackageSerials) -> None:
         if not serials.has_valid_signature(self._entry):
@@ -56,13 +55,13 @@ class DeliveredCode:
 
     def unpack_code(self) -> TrainerCode:
         """Verify the stored package, and restore any unpacked file that differs from it. This blocks."""
-        directory = self._directory / CODE_DIRECTORY_NAME
         try:
             data = self._path.read_bytes()
             if not self.package.describes_content(data):
                 raise InputError(f"{self._path} does not have the signed digest")
             wheel = Wheel(data)
-            wheel.unpack_files(directory)
+            wheel.check_trainer_name(self._entry.trainer)
+            wheel.unpack_files(self._code_directory)
         except OSError as error:
             raise ModelFaultError(ModelFault.PACKAGE_NOT_STORED, str(error)) from error
         except InputError as error:
@@ -75,7 +74,7 @@ class DeliveredCode:
         sandbox = Sandbox(
             private_paths=(self._config.data_directory.absolute(), self._config.tls.key.absolute())
         )
-        return TrainerCode(directory, sandbox, wheel.uses_torch)
+        return TrainerCode(self._code_directory, sandbox, wheel.uses_torch)
 
     def is_approved(self) -> bool:
         """A list that cannot be read approves nothing."""
@@ -101,7 +100,7 @@ class DeliveredCode:
     def _describe_missing_approval(self) -> ModelFaultError:
         detail = (
             f"{self._config.approved_trainers} lacks the line {self.package.digest}; "
-            f"the code is in {self._directory / CODE_DIRECTORY_NAME}"
+            f"the code is in {self._code_directory}"
         )
         return ModelFaultError(ModelFault.TRAINER_NOT_APPROVED, detail)
 

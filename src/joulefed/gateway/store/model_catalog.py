@@ -86,8 +86,9 @@ class ModelCatalog:
         if catalog.revision < self.catalog.revision:
             fix = "if this is a new cluster, stop the gateway and delete model* and outbox.sqlite*"
             logger.error("waiting_for_stored_catalog", revision=self.catalog.revision, fix=fix)
-        elif catalog != self.catalog:
-            await asyncio.to_thread(self.serials.record_catalog, catalog)
+            return
+        await asyncio.to_thread(self.serials.record_catalog, catalog)
+        if catalog != self.catalog:
             try:  # First, so that a restart does not undo a promotion that a forecast has shown.
                 await asyncio.to_thread(write_checked_file, self._data_directory / FILE_NAME, catalog)
             except OSError as error:

@@ -36,7 +36,10 @@ class PackageSerials:
             return False
         settings = self._config.describe_model(entry).settings
         statement = entry.package.build_statement(entry.name, entry.label_kind, settings)
-        return is_signed_by_authority(self._config.tls.authority, statement, entry.package.signature)
+        try:
+            return is_signed_by_authority(self._config.tls.authority, statement, entry.package.signature)
+        except (OSError, ValueError):  # The authority's file is damaged.
+            return False
 
     def is_outdated(self, name: str, serial: int) -> bool:
         signature = _NewestSignature(serial, is_retired=False)
