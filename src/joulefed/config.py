@@ -84,6 +84,7 @@ class ReplicaConfig(ClientConfig, frozen=True, kw_only=True):
     commit_interval_s: Positive = 0.15  # Between a partition's commits; longer with many partitions.
     retention_s: Positive = 7 * 86400.0
     segment_quota_bytes: Annotated[int, Meta(gt=0)] = 20 * 2**30
+    zones: dict[str, str] | None = None  # By replica name, of this one and the earlier ones. For `status`.
     forbids_downgrade_after_restore: bool | None = None  # See `forbid_downgrade`.
 
     def __post_init__(self) -> None:

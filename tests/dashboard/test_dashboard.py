@@ -212,14 +212,16 @@ async def check_lost_majority(page, client, monkeypatch):
         await expect(page.locator("#replicas")).to_contain_text("a: not ready (no majority)")
         client.get_replicas.return_value = mark_lost_majority(
             [
-                ReplicaStatus(name, name not in "ef", "serving", group=f"group-{1 + (name > 'c')}")
+                ReplicaStatus(
+                    name, name not in "ef", "serving", group=f"group-{1 + (name > 'c')}", zone="west"
+                )
                 for name in "abcdef"
             ]
         )
         await expect(page.locator("#majority")).to_have_text(
             "group-2 has lost its majority: rounds and this page leave out its farms."
         )
-        await expect(page.locator("#replicas")).to_contain_text("a (group-1): ready")
+        await expect(page.locator("#replicas")).to_contain_text("a (group-1, west): ready")
     await expect(page.locator("#majority")).to_be_empty()
 
 

@@ -8,12 +8,14 @@ from contextlib import AsyncExitStack
 import numpy as np
 import pytest
 
+from joulefed.archive.export import export_fleet
+from joulefed.archive.reader import explain_round, explain_sensor_in_round
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
 from joulefed.client.replicas import describe_lost_groups
 from joulefed.deployment.access import revoke_serials
 from joulefed.deployment.backup import read_manifest, restore_replica, write_backup
-from joulefed.errors import InputError
+from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.messages import Refused
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
@@ -45,6 +47,25 @@ async def check_audit(cluster, round_count):
     assert (report.violations, report.recomputed_count) == ([], round_count)
 
 
+async def check_queries_without_partition_2(operator, export_directory):
+    round_id = (await operator.get_status()).round_id
+    for sensor in (
+        await operator.explain_sensor("s0"),
+        await explain_sensor_in_round(operator, round_id, "s0"),
+    ):
+        assert sensor.farm_id == find_farm(1) and "partitions 2 are left out" in sensor.notes[-1]
+    sensor = await explain_sensor_in_round(operator, round_id, "s0", find_farm(1))
+    assert sensor.farm_id == find_farm(1) and "left out" not in "".join(sensor.notes)
+    with pytest.raises(UnavailableError, match="was not found, but a group has lost its majority"):
+        await operator.explain_sensor("other")
+    assert await operator.compare_models() == []
+    explanation = await explain_round(operator, round_id)
+    assert [farm.farm_id for farm in explanation.farms] == [find_farm(1)]
+    assert explanation.missing_partitions == (2,) and "partitions 2 are left out" in explanation.summary
+    export = await export_fleet(operator, export_directory)
+    assert (export.gateway_count, export.missing_partitions) == (1, (2,))
+
+
 async def test_groups_keep_every_update_through_failures_a_split_and_a_restore(tmp_path):
     async with AsyncExitStack() as stack:
         cluster = create_cluster(tmp_path, replica_count=6, partition_count=PARTITION_COUNT, zones=ZONES)
@@ -52,7 +73,8 @@ async def test_groups_keep_every_update_through_failures_a_split_and_a_restore(t
         assert cluster.seed_membership.is_storage_only(STORAGE_ONLY_NAME)
         operator = await stack.enter_async_context(OperatorClient(cluster.client_config, READY_TIMEOUT_S))
         cluster.start()
-        assert (await operator.wait_until_ready(READY_TIMEOUT_S)).tolerated_failure_count == 1
+        status = await operator.wait_until_ready(READY_TIMEOUT_S)
+        assert (status.tolerated_failure_count, status.critical_zones) == (1, ())
         gateway = await stack.enter_async_context(await connect_gateway(cluster, find_farm(2)))
         first_saved = await publish_round(operator, gateway)
         assert [list_stored_partitions(cluster, name) for name in ("replica-1", "replica-4")] == [
@@ -77,6 +99,9 @@ async def test_groups_keep_every_update_through_failures_a_split_and_a_restore(t
         await check_receipt(gateway, *first_saved)
         await check_receipt(gateway, *second_saved)
         await check_audit(cluster, round_count=3)
+        status = await operator.get_status()
+        assert {replica.name: replica.zone for replica in status.replicas} == ZONES
+        assert set(status.critical_zones) == set(ZONES.values()) - {ZONES["replica-1"]}
         cluster.start()
         await operator.wait_until_ready(READY_TIMEOUT_S)
 
@@ -91,6 +116,7 @@ async def test_groups_keep_every_update_through_failures_a_split_and_a_restore(t
         assert ([farm.farm_id for farm in fleet.farms], fleet.missing_partitions) == ([find_farm(1)], (2,))
         assert (await operator.get_fleet(find_farm(1))).farms[0].farm_id == find_farm(1)
         assert (await operator.list_batteries()).missing_partitions == (2,)
+        await check_queries_without_partition_2(operator, tmp_path / "export")
         report = await audit_cluster(cluster.client_config, is_partial=True)
         assert (report.violations, report.missing_partitions, report.recomputed_count) == ([], (2,), 1)
         await write_backup(operator, tmp_path / "backup")

@@ -52,6 +52,7 @@ class FleetExport(msgspec.Struct, frozen=True):
     gateway_count: int
     files: list[Path]
     unmeasured_backhaul_count: int = 0
+    missing_partitions: tuple[int, ...] = ()  # Of lost groups.
 
 
 class RoundSample(NamedTuple):
@@ -65,7 +66,8 @@ class RoundSample(NamedTuple):
 
 async def export_fleet(client: OperatorClient, directory: Path) -> FleetExport:
     """Write FILE_NAMES into `directory`."""
-    loaded = await _load_unrevoked_farms(client)
+    missing_partitions = await client.list_lost_partitions()
+    loaded = await _load_unrevoked_farms(client, None, missing_partitions)
     archived, paths = loaded.archived, [directory / name for name in FILE_NAMES]
     if not sum(_count_sensors(loaded)):
         raise InputError(
@@ -75,7 +77,7 @@ async def export_fleet(client: OperatorClient, directory: Path) -> FleetExport:
     with suppress(InputError):  # The older rounds have no log either.
         for summary in await client.list_rounds(SAMPLED_ROUND_COUNT - 1, archived.summary.round_id):
             if summary.update_count:
-                earlier = await _load_unrevoked_farms(client, summary.round_id)
+                earlier = await _load_unrevoked_farms(client, summary.round_id, missing_partitions)
                 # A split renumbers the sensors.
                 if len(earlier.partitions) == len(loaded.partitions) and any(_count_sensors(earlier)):
                     samples.insert(0, _sample_round(earlier))
@@ -97,12 +99,16 @@ async def export_fleet(client: OperatorClient, directory: Path) -> FleetExport:
         gateway_count = _write_parts(gateways_path, gateway_parts)
         scenario_path.write_bytes(msgspec.toml.encode(scenario))
     unmeasured_count = sum(part["backhaul_bps"].count("") for part in gateway_parts)
-    return FleetExport(archived.summary.round_id, sensor_count, gateway_count, paths, unmeasured_count)
+    return FleetExport(
+        archived.summary.round_id, sensor_count, gateway_count, paths, unmeasured_count, missing_partitions
+    )
 
 
-async def _load_unrevoked_farms(client: OperatorClient, round_id: int | None = None) -> LoadedRound:
+async def _load_unrevoked_farms(
+    client: OperatorClient, round_id: int | None, missing_partitions: tuple[int, ...]
+) -> LoadedRound:
     """Return the round without the reports of each farm whose gateways are now all revoked."""
-    loaded = await load_round(client, round_id)
+    loaded = await load_round(client, round_id, missing_partitions)
     for partition in loaded.partitions:
         reports, revoked = partition.ledger.reports, loaded.archived.revocation_round_ids
         for farm in partition.registry.farms.values():

@@ -13,12 +13,14 @@ from msgspec.structs import replace
 
 from joulefed.archive.rounds import RoundFacts, collect_facts, explain_facts
 from joulefed.client.operator import OperatorClient, select_sensor
+from joulefed.client.replicas import describe_missing_partitions
 from joulefed.coordinator.log.formats import Checkpoint, RoundSegments, StoredSegment
 from joulefed.coordinator.log.records import decode_stored
 from joulefed.coordinator.state.inspection import explain_sensors
 from joulefed.coordinator.state.partition import Partition
 from joulefed.errors import InputError
 from joulefed.protocol import endpoints
+from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.operator import (
     ArchivedRound,
     LedgerQuery,
@@ -27,6 +29,7 @@ from joulefed.protocol.operator import (
     RoundQuery,
     RoundSummary,
     SensorExplanation,
+    SensorList,
     SensorQuery,
 )
 from joulefed.storage.refs import BlobKind, BlobRef
@@ -39,6 +42,7 @@ class LoadedRound(NamedTuple):
     partitions: list[Partition]  # One that took no part in the round is as it was before.
     opened_at_s: float
     is_final: bool = True
+    missing_partitions: tuple[int, ...] = ()  # Of lost groups.
 
     def collect_facts(self) -> RoundFacts:
         summary, round_ids = self.archived.summary, self.archived.revocation_round_ids
@@ -46,15 +50,22 @@ class LoadedRound(NamedTuple):
         return collect_facts(self.partitions, summary, self.opened_at_s, serials)
 
 
-async def load_round(client: OperatorClient, round_id: int | None = None) -> LoadedRound:
+async def load_round(
+    client: OperatorClient, round_id: int | None = None, missing_partitions: tuple[int, ...] = ()
+) -> LoadedRound:
     """Return the round with `round_id`; by default, the newest training round that has ended."""
     archived = await client.call_endpoint(endpoints.ARCHIVED_ROUND, RoundQuery(round_id))
+    indexes = [index for index in range(archived.partition_count) if index not in missing_partitions]
+    return (await _load_partitions(client, archived, indexes))._replace(missing_partitions=missing_partitions)
 
+
+async def _load_partitions(
+    client: OperatorClient, archived: ArchivedRound, indexes: list[int]
+) -> LoadedRound:
     summary = archived.summary
-
     if summary.kind is not RoundKind.TRAINING:
         return LoadedRound(archived, [], 0.0)
-    loads = (_load_partition(client, archived, index) for index in range(archived.partition_count))
+    loads = (_load_partition(client, archived, index) for index in indexes)
     parts = list(filter(None, await asyncio.gather(*loads)))
     partitions, is_final = [partition for partition, _ in parts], all(is_logged for _, is_logged in parts)
     for partition in partitions:
@@ -109,8 +120,9 @@ async def _fetch_predecessor(client: OperatorClient, previous: BlobRef | None, i
 
 async def explain_round(client: OperatorClient, round_id: int) -> RoundExplanation:
     """Explain a round by comparing it with the last one before it that was no slower than usual."""
+    missing_partitions = await client.list_lost_partitions()
     loaded, earlier = await asyncio.gather(
-        load_round(client, round_id), client.list_rounds(USUAL_ROUND_COUNT, round_id)
+        load_round(client, round_id, missing_partitions), client.list_rounds(USUAL_ROUND_COUNT, round_id)
     )
     summary = loaded.archived.summary
     if summary.kind is not RoundKind.TRAINING:
@@ -121,8 +133,15 @@ async def explain_round(client: OperatorClient, round_id: int) -> RoundExplanati
         usual_delay_s = statistics.median_low(delays_s.values())
         baseline_id = max(key for key, delay_s in delays_s.items() if delay_s <= usual_delay_s)
         with suppress(InputError):  # It is past retention, or precedes a restore or an upgrade.
-            baseline = (await load_round(client, baseline_id)).collect_facts()
-    return replace(explain_facts(loaded.collect_facts(), baseline, usual_delay_s), is_final=loaded.is_final)
+            baseline = (await load_round(client, baseline_id, missing_partitions)).collect_facts()
+    explanation = explain_facts(loaded.collect_facts(), baseline, usual_delay_s)
+    notes = (f" Note that {note}." for note in describe_missing_partitions(missing_partitions))
+    return replace(
+        explanation,
+        summary=explanation.summary + "".join(notes),
+        is_final=loaded.is_final,
+        missing_partitions=missing_partitions,
+    )
 
 
 def _describe_republication(summary: RoundSummary) -> str:
@@ -133,16 +152,31 @@ async def explain_sensor_in_round(
     client: OperatorClient, round_id: int, sensor_id: str, farm_id: str | None = None
 ) -> SensorExplanation:
     """Return what `explain` would have said when the round ended."""
-    archived, partitions, opened_at_s, _ = await load_round(client, round_id)
-    if archived.summary.kind is not RoundKind.TRAINING:
-        raise InputError(f"round {_describe_republication(archived.summary)}")
-    query, now_s = SensorQuery(sensor_id, farm_id), opened_at_s + archived.summary.close_delay_s
-    names = {outcome.model_id: outcome.name for outcome in archived.summary.models if outcome.quorum}
-    parts = (explain_sensors(partition, query, archived.settings, now_s, names) for partition in partitions)
-    if not (matches := [match for part in parts for match in part.sensors]):
+    query = SensorQuery(sensor_id, farm_id)
+    matches = []
+    if farm_id is not None:
+        archived = await client.call_endpoint(endpoints.ARCHIVED_ROUND, RoundQuery(round_id))
+        index = compute_partition(farm_id, archived.partition_count)
+        with suppress(InputError):  # Before a split, another partition had the farm.
+            matches = _find_sensors(await _load_partitions(client, archived, [index]), query)
+    missing_partitions: tuple[int, ...] = ()
+    if not matches:
+        missing_partitions = await client.list_lost_partitions()
+        matches = _find_sensors(await load_round(client, round_id, missing_partitions), query)
+    if not matches and (farm_id is not None or not missing_partitions):
         raise InputError(f"round {round_id} has no record of sensor {sensor_id!r}")
-    sensor = select_sensor(sensor_id, matches)
+    sensor = select_sensor(sensor_id, SensorList(matches, missing_partitions if farm_id is None else ()))
     if sensor.round_id == round_id:
         return sensor
     summary = f"Round {round_id}: no check-in of it arrived before the round ended."
     return replace(sensor, summary=summary, notes=(sensor.summary, *sensor.notes))
+
+
+def _find_sensors(loaded: LoadedRound, query: SensorQuery) -> list[SensorExplanation]:
+    summary, settings = loaded.archived.summary, loaded.archived.settings
+    if summary.kind is not RoundKind.TRAINING:
+        raise InputError(f"round {_describe_republication(summary)}")
+    now_s = loaded.opened_at_s + summary.close_delay_s
+    names = {outcome.model_id: outcome.name for outcome in summary.models if outcome.quorum}
+    parts = (explain_sensors(partition, query, settings, now_s, names) for partition in loaded.partitions)
+    return [match for part in parts for match in part.sensors]

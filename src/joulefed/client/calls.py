@@ -84,6 +84,10 @@ async def call_endpoint(
     if status == 200:
         if endpoint.result_type is bytes:
             return cast(ResultT, content)
+        with suppress(
+            msgspec.DecodeError
+        ):  # Many times faster, but it refuses some of a later release's fields.
+            return msgspec.json.decode(content, type=endpoint.result_type)
         try:
             return convert_tolerantly(msgspec.json.decode(content), endpoint.result_type)
         except msgspec.DecodeError as error:

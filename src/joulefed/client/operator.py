@@ -4,7 +4,7 @@ import asyncio
 import secrets
 import time
 from collections.abc import Iterable, Mapping
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
@@ -13,7 +13,13 @@ from msgspec.structs import astuple, replace
 
 from joulefed.client.attempts import Attempts
 from joulefed.client.calls import OutdatedCommandError, OutdatedMembershipError, call_endpoint
-from joulefed.client.replicas import describe_lost_groups, inspect_replicas, list_lagging_replicas
+from joulefed.client.replicas import (
+    describe_lost_groups,
+    describe_missing_partitions,
+    inspect_replicas,
+    list_critical_zones,
+    list_lagging_replicas,
+)
 from joulefed.config import ClientConfig
 from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.membership_cache import MembershipCache
@@ -34,6 +40,7 @@ if TYPE_CHECKING:
 
 FIRST_ATTEMPT_TIMEOUT_S = 3.0
 POLL_INTERVAL_S = 0.1
+CONCURRENT_PAGE_COUNT = 3
 
 
 class _ModelReply(msgspec.Struct):
@@ -52,8 +59,15 @@ def check_parameters(parameters: Parameters) -> None:
         raise InputError(f"{parameters!r}: {error}") from error
 
 
-def select_sensor(sensor_id: str, matches: list[operator.SensorExplanation]) -> operator.SensorExplanation:
-    matches = [match for match in matches if match.sensor_id == sensor_id] or matches
+def select_sensor(sensor_id: str, found: operator.SensorList) -> operator.SensorExplanation:
+    """`found` must have a sensor, or a missing partition."""
+    if not found.sensors:
+        (cause,) = describe_missing_partitions(found.missing_partitions)
+        raise UnavailableError(f"sensor {sensor_id!r} was not found, but {cause}")
+    matches = [match for match in found.sensors if match.sensor_id == sensor_id] or found.sensors
+    for cause in describe_missing_partitions(found.missing_partitions):
+        note = f"Another farm may have a sensor with this id: {cause}."
+        matches = [replace(match, notes=(*match.notes, note)) for match in matches]
     if len(matches) > 1:
         farm_ids = [match.farm_id for match in matches[:5]]
         raise InputError(f"sensor {sensor_id!r} exists on {len(matches)} farms, such as {farm_ids}; name one")
@@ -282,17 +296,32 @@ class OperatorClient(AsyncClosable):
 
     async def get_fleet(self, farm_id: str | None = None) -> operator.Fleet:
         """With `farm_id`, the result may omit the other partitions, so that a lost group cannot fail it."""
-        partition = None
-        if farm_id is not None and self.membership.groups:
-            await self.get_status(include_replicas=False)  # The partition count may have changed.
-            partition = compute_partition(farm_id, self.membership.partition_count)
-        return await self.call_endpoint(endpoints.FLEET, operator.FleetQuery(partition))
+        return await self._fetch_fleet(farm_id, ())
 
     async def get_available_fleet(self) -> operator.Fleet:
         """Like `get_fleet`, but leave out the groups that have lost their majority."""
-        if await self.list_lost_partitions():
-            return await self.call_endpoint(endpoints.FLEET, operator.FleetQuery(is_partial=True))
-        return await self.get_fleet()
+        lost_partitions = await self.list_lost_partitions()
+        return await (self._fetch_fleet(None, lost_partitions) if lost_partitions else self.get_fleet())
+
+    async def _fetch_fleet(self, farm_id: str | None, lost_partitions: tuple[int, ...]) -> operator.Fleet:
+        """Ask for one partition at a time, so that no reply occupies a worker for long."""
+        slots = asyncio.Semaphore(CONCURRENT_PAGE_COUNT)
+
+        async def fetch_page(partition: int) -> operator.Fleet:
+            is_lost = partition in lost_partitions
+            async with nullcontext() if is_lost else slots:  # A lost owner may take its whole timeout.
+                return await self.call_endpoint(endpoints.FLEET, operator.FleetQuery(partition, is_lost))
+
+        status = await self.get_status(include_replicas=False)
+        if not status.models:  # Replicas before release 0.5.0 refuse `partition`.
+            return await self.call_endpoint(endpoints.FLEET, operator.FleetQuery())
+        while True:
+            count = len(status.owners)
+            partitions = range(count) if farm_id is None else [compute_partition(farm_id, count)]
+            pages = await asyncio.gather(*map(fetch_page, partitions))
+            status = await self.get_status(include_replicas=False)
+            if len(status.owners) == count:  # Otherwise a split has taken farms from the later pages.
+                return operator.Fleet.merge_pages(pages, count)
 
     async def list_lost_partitions(self) -> tuple[int, ...]:
         """Return the partitions of the groups that have no majority of ready replicas."""
@@ -333,17 +362,20 @@ class OperatorClient(AsyncClosable):
         query = operator.BatteryQuery(farm_id, limit, is_partial)
         return await self.call_endpoint(endpoints.BATTERIES, query)
 
+    async def find_sensors(self, query: operator.SensorQuery) -> operator.SensorList:
+        """Without `query.farm_id`, leave out the groups that have lost their majority."""
+        is_partial = query.farm_id is None and bool(await self.list_lost_partitions())
+        return await self.call_endpoint(endpoints.SENSORS, replace(query, is_partial=is_partial))
+
     async def explain_sensor(self, sensor_id: str, farm_id: str | None = None) -> operator.SensorExplanation:
-        matches = (
-            await self.call_endpoint(endpoints.SENSORS, operator.SensorQuery(sensor_id, farm_id))
-        ).sensors
-        if not matches:
+        found = await self.find_sensors(operator.SensorQuery(sensor_id, farm_id))
+        if not found.sensors and not found.missing_partitions:
             farm = "" if farm_id is None else f" of farm {farm_id!r}"
             raise InputError(
                 f"the cluster has no record of sensor {sensor_id!r}{farm}: it has never checked in, "
                 "or not since a restore, or not for 30 days"
             )
-        return select_sensor(sensor_id, matches)
+        return select_sensor(sensor_id, found)
 
     async def pause(self) -> ClusterStatus:
         """Announce no further round, and return when none is announced or open."""
@@ -379,7 +411,9 @@ class OperatorClient(AsyncClosable):
         return await self.call_endpoint(endpoints.RETIRE, operator.NamedModel(name))
 
     async def compare_models(self) -> list[operator.ModelComparison]:
-        return (await self.call_endpoint(endpoints.MODEL_COMPARISONS, Parameters())).comparisons
+        """Leave out the farms of the groups that have lost their majority."""
+        query = operator.ComparisonQuery(is_partial=bool(await self.list_lost_partitions()))
+        return (await self.call_endpoint(endpoints.MODEL_COMPARISONS, query)).comparisons
 
     async def roll_back_model(
         self, version: int, is_pinned: bool = False, name: str = DEFAULT_MODEL_NAME
@@ -416,6 +450,7 @@ class OperatorClient(AsyncClosable):
             status,
             replicas=tuple(replicas),
             tolerated_failure_count=max(count, 0),
+            critical_zones=list_critical_zones(replicas, self.membership),
             moves=self.membership.moves,
         )
 

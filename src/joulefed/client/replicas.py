@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import aiohttp
 import msgspec
@@ -28,17 +28,19 @@ class _GateReply(msgspec.Struct):
     pending_serials: frozenset[str] = frozenset()
     disk_error: str = ""
     etcd_error: str = ""
+    zones: dict[str, str] | None = None
 
 
 async def inspect_replicas(session: aiohttp.ClientSession, cache: MembershipCache) -> list[ReplicaStatus]:
     """Return the state of each member of the newest list that any of them has."""
+    zones: dict[str, str] = {}
     while True:
         membership = cache.membership
         replicas = await asyncio.gather(
-            *(_inspect_replica(session, item, cache) for item in membership.all_members)
+            *(_inspect_replica(session, item, cache, zones) for item in membership.all_members)
         )
         if cache.membership is membership:
-            return mark_lost_majority([_add_group(replica, membership) for replica in replicas])
+            return mark_lost_majority([_add_placement(replica, membership, zones) for replica in replicas])
 
 
 async def list_lagging_replicas(session: aiohttp.ClientSession, membership: Membership) -> list[str]:
@@ -73,14 +75,16 @@ async def _fetch_gate_status(session: aiohttp.ClientSession, address: ReplicaAdd
 
 
 async def _inspect_replica(
-    session: aiohttp.ClientSession, member: Member, cache: MembershipCache
+    session: aiohttp.ClientSession, member: Member, cache: MembershipCache, zones: dict[str, str]
 ) -> ReplicaStatus:
+    """Add what the replica knows to `cache` and `zones`."""
     address = member.address
     try:
         gate = await _fetch_gate_status(session, address)
     except (UnavailableError, msgspec.DecodeError) as error:
         return ReplicaStatus(address.name, False, "unreachable", str(error), (), member.state)
     cache.adopt_membership(gate.membership)
+    zones.update(gate.zones or {})
     membership = cache.membership
     partitions = [  # Not those that are still moving to it.
         partition
@@ -98,10 +102,24 @@ async def _inspect_replica(
     )
 
 
-def _add_group(replica: ReplicaStatus, membership: Membership) -> ReplicaStatus:
+def _add_placement(replica: ReplicaStatus, membership: Membership, zones: Mapping[str, str]) -> ReplicaStatus:
     groups = (item for item in membership.groups if item.partitions)
     group = next((item.name for item in groups if replica.name in item.replica_names), None)
-    return replace(replica, group=group, is_voter=not membership.is_storage_only(replica.name))
+    is_voter = not membership.is_storage_only(replica.name)
+    return replace(replica, group=group, is_voter=is_voter, zone=zones.get(replica.name))
+
+
+def list_critical_zones(replicas: Sequence[ReplicaStatus], membership: Membership) -> tuple[str, ...]:
+    """Return the zones whose loss would leave the voters, or a group that has one now, without a majority."""
+    lost_groups = describe_lost_groups(replicas)
+    groups = tuple(group for group in membership.groups if group.name not in lost_groups)
+    working = replace(membership, groups=groups)
+    ready = [item for item in replicas if item.is_ready or item.state == "no_majority"]
+    return tuple(
+        zone
+        for zone in sorted({item.zone for item in ready if item.zone})
+        if working.count_tolerated_failures([item.name for item in ready if item.zone != zone]) < 0
+    )
 
 
 def describe_lost_groups(replicas: Sequence[ReplicaStatus]) -> dict[str, str]:

@@ -12,16 +12,19 @@ from aiohttp.typedefs import Handler
 
 from joulefed.archive.reader import explain_round
 from joulefed.client.operator import OperatorClient
+from joulefed.dashboard.pages import FarmList, select_round_page
+from joulefed.dashboard.shared_query import SharedQuery
 from joulefed.errors import InputError, JoulefedError, translate_errors
-from joulefed.protocol import endpoints
 from joulefed.protocol.fields import Counter
-from joulefed.protocol.operator import ErrorBody, SensorQuery
+from joulefed.protocol.operator import ErrorBody, RoundExplanation, SensorQuery
 
 HOST = "127.0.0.1"
 LOOPBACK_NAMES = (HOST, "localhost", "::1")
 STATIC_DIRECTORY = Path(__file__).with_name("static")
 HISTORY_ROUND_COUNT = 96
 QUERY_TIMEOUT_S = 8.0
+MAX_EXPLANATION_COUNT = 2  # In memory.
+MAX_URL_BYTES = 2**21  # It names every farm with a warning.
 RESPONSE_HEADERS = {
     "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'; base-uri 'none'",
     "X-Content-Type-Options": "nosniff",
@@ -34,7 +37,12 @@ async def serve_dashboard(
     client: OperatorClient, port: int = 0, losses: Mapping[int, float] | None = None
 ) -> AsyncIterator[str]:
     """Serve on `port` (0: a free one) and yield the URL. The caller may keep adding versions to `losses`."""
-    runner = web.AppRunner(_create_application(client, losses), access_log=None, shutdown_timeout=0.1)
+    runner = web.AppRunner(
+        _create_application(client, losses),
+        access_log=None,
+        max_line_size=MAX_URL_BYTES,
+        shutdown_timeout=0.1,
+    )
     await runner.setup()
     try:
         with translate_errors(OSError, f"the dashboard cannot listen on port={port}"):
@@ -57,11 +65,34 @@ def _create_application(client: OperatorClient, losses: Mapping[int, float] | No
 
     async def find_sensors(request: web.Request) -> object:
         query = msgspec.convert(dict(request.query), SensorQuery, strict=False)
-        return await client.call_endpoint(endpoints.SENSORS, query)
+        return await client.find_sensors(query)
+
+    async def fetch_farms() -> FarmList:
+        return await asyncio.to_thread(FarmList, await client.get_available_fleet())
+
+    farms = SharedQuery(fetch_farms)
+    explanations: dict[int, SharedQuery[RoundExplanation]] = {}  # By round id, the last used at the end.
+
+    async def get_farms(request: web.Request) -> object:
+        offset = _parse_counter(request.query.get("offset", "0"))
+        warned_farm_ids = request.query.getall("warned", [])
+        return (await farms.get_result()).select_page(
+            request.query.get("filter", ""), warned_farm_ids, offset
+        )
 
     async def get_round(request: web.Request) -> object:
-        text = re.sub(r"^0+(?=\d)", "", request.query.get("id", ""))  # JSON's numbers have no leading zeros.
-        return await explain_round(client, msgspec.convert(text, Counter, strict=False))
+        offset = _parse_counter(request.query.get("offset", "0"))
+        round_id = _parse_counter(request.query.get("id", ""))
+        query = explanations.pop(round_id, None) or SharedQuery(lambda: explain_round(client, round_id))
+        explanations[round_id] = query
+        if len(explanations) > MAX_EXPLANATION_COUNT:
+            del explanations[next(iter(explanations))]
+        return select_round_page(await query.get_result(), offset)
+
+    async def cancel_queries(_: web.Application) -> None:
+        farms.cancel_query()
+        for query in explanations.values():
+            query.cancel_query()
 
     queries: dict[str, Callable[[web.Request], Awaitable[object]]] = {
         "status": lambda _: client.get_status(include_replicas=False),
@@ -69,17 +100,24 @@ def _create_application(client: OperatorClient, losses: Mapping[int, float] | No
         "rounds": lambda _: client.list_rounds(HISTORY_ROUND_COUNT),
         "round": get_round,
         "comparisons": lambda _: client.compare_models(),
-        "fleet": lambda _: client.get_available_fleet(),
+        "fleet": get_farms,
         "batteries": lambda _: client.list_batteries(),
         "losses": get_losses,
         "sensors": find_sensors,
     }
     application = web.Application(middlewares=[_restrict_to_loopback])
+    application.on_cleanup.append(cancel_queries)
     application.router.add_get("/", get_file)
     application.router.add_get("/static/{name}", get_file)
     for name, query in queries.items():
         application.router.add_get(f"/api/{name}", _create_handler(query))
     return application
+
+
+def _parse_counter(text: str) -> int:
+    text = re.sub(r"^0+(?=\d)", "", text)  # JSON's numbers have no leading zeros.
+    number: int = msgspec.convert(text, Counter, strict=False)
+    return number
 
 
 def _create_handler(run_query: Callable[[web.Request], Awaitable[object]]) -> Handler:

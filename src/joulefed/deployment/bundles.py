@@ -217,6 +217,7 @@ class Deployment:
             "name": address.name,
             "data_directory": path.parent / "data",
             "listen_host": None,
+            "zones": self.specification.zones,
             "model": replace(self.specification.model, initial_weights=None, tensor_kinds=None),
         }
         self.authority.issue_certificate(path.parent, Role.REPLICA, address.name, host=address.host)
@@ -246,6 +247,7 @@ class Deployment:
             round=self.specification.round,
             commit_interval_s=choose_commit_interval(self.specification.partition_count),
             model=model,
+            zones=self.specification.zones,
         )
         save_config(path, config)
         write_systemd_unit(path.parent, Role.REPLICA)

@@ -93,6 +93,7 @@ class LocalCluster:
         self._common_fields = fields = {
             "round": round_settings,
             "model": model or ModelSettings(),
+            "zones": dict(zones) if zones else None,
             **common_overrides,
         }
         overrides = replica_overrides or {}

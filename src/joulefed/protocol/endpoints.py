@@ -39,7 +39,9 @@ METRICS = Endpoint("GET", "/metrics", operator.Parameters, bytes)
 STATUS = Endpoint("GET", "/v1/status", operator.Parameters, operator.ClusterStatus)
 ROUNDS = Endpoint("GET", "/v1/rounds", operator.RoundsQuery, operator.RoundHistory)
 MODEL = Endpoint("GET", "/v1/model", operator.ModelQuery, bytes)
-MODEL_COMPARISONS = Endpoint("GET", "/v1/models/comparisons", operator.Parameters, operator.ModelComparisons)
+MODEL_COMPARISONS = Endpoint(
+    "GET", "/v1/models/comparisons", operator.ComparisonQuery, operator.ModelComparisons
+)
 FLEET = Endpoint("GET", "/v1/fleet", operator.FleetQuery, operator.Fleet)
 GATEWAY_GENERATIONS = Endpoint(
     "GET", "/v1/fleet/generations", operator.Parameters, operator.GatewayGenerations

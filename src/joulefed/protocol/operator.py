@@ -1,6 +1,9 @@
 """Parameters and results of the operator API, which speaks JSON."""
 
+from collections.abc import Sequence
 from enum import StrEnum
+from itertools import zip_longest
+from operator import attrgetter
 from typing import Annotated, Any
 
 import msgspec
@@ -58,6 +61,10 @@ class FleetQuery(Parameters, frozen=True):
     is_partial: bool = False  # Leave out each partition of a group whose owner does not answer.
 
 
+class ComparisonQuery(Parameters, frozen=True):
+    is_partial: bool = False  # As in `FleetQuery`.
+
+
 class RoundsQuery(Parameters, frozen=True):
     limit: Annotated[int, Meta(ge=1, le=MAX_ROUNDS_PER_PAGE)] = 20
     before_round_id: Counter | None = None
@@ -113,6 +120,7 @@ class SensorQuery(Parameters, frozen=True):
     farm_id: Name | None = None
     limit: Annotated[int, Meta(ge=1, le=5000)] = 1000
     offset: Count = 0  # Skips the first sensors of `farm_id`.
+    is_partial: bool = False  # As in `FleetQuery`.
 
     def __post_init__(self) -> None:
         if self.sensor_id is None and self.farm_id is None:
@@ -387,6 +395,7 @@ class RoundExplanation(Result, frozen=True, kw_only=True):
     limiting_farm_ids: tuple[str, ...] = ()  # and its farms, the most affected first.
     farms: tuple[FarmRound, ...] = ()
     is_final: bool = True  # False until the round's checkpoints are written: late reports still count.
+    missing_partitions: tuple[int, ...] = ()  # Of lost groups, whose farms it omits.
 
 
 class ReplicaStatus(Result, frozen=True):
@@ -398,6 +407,7 @@ class ReplicaStatus(Result, frozen=True):
     member_state: MemberState = MemberState.ACTIVE
     group: str | None = None
     is_voter: bool = True  # Whether it runs an etcd member.
+    zone: str | None = None
 
 
 class ModelStatus(Result, frozen=True, kw_only=True):
@@ -457,6 +467,7 @@ class ClusterStatus(Result, frozen=True, kw_only=True):
     model: ModelSettings
     replicas: tuple[ReplicaStatus, ...] = ()  # Filled by the client, which asks each replica.
     tolerated_failure_count: int | None = None  # Likewise: how many more of them can fail.
+    critical_zones: tuple[str, ...] = ()  # Likewise: the loss of one takes a further majority.
     moves: tuple[Move, ...] = ()  # Likewise. The first is in progress.
     awaits_revocations: bool = False  # After a restore: only the status is served until they are resent.
     quarantined_farm_ids: tuple[str, ...] = ()
@@ -515,7 +526,7 @@ class GatewayModel(Result, frozen=True):
     label_policy: LabelPolicy | None = None
 
 
-class GatewayLoad(Result, frozen=True):
+class GatewayLoad(Result, frozen=True, gc=False):
     gateway_id: str
     capacity: int
     job_count: int  # Offloaded jobs of the current or last round.
@@ -546,7 +557,7 @@ class GatewayGenerations(Result, frozen=True):
     farms: dict[str, dict[str, int]]  # By farm id, then gateway id.
 
 
-class FarmStatus(Result, frozen=True):
+class FarmStatus(Result, frozen=True, gc=False):
     farm_id: str
     sensor_count: int
     update_count: int  # Of the current or last round.
@@ -564,6 +575,19 @@ class Fleet(Result, frozen=True):
     restored_round_id: int = 0
     partition_count: int = 0  # Stated only with `missing_partitions`.
     missing_partitions: tuple[int, ...] = ()  # See `FleetQuery.is_partial`.
+
+    @classmethod
+    def merge_pages(cls, pages: Sequence["Fleet"], partition_count: int) -> "Fleet":
+        """Each of the one or more `pages` has other partitions."""
+        missing = tuple(sorted(partition for page in pages for partition in page.missing_partitions))
+        energy_counts = (page.energy_counts for page in pages)
+        return msgspec.structs.replace(
+            pages[0],
+            farms=sorted((farm for page in pages for farm in page.farms), key=attrgetter("farm_id")),
+            energy_counts=list(map(sum, zip_longest(*energy_counts, fillvalue=0))),
+            partition_count=partition_count if missing else 0,
+            missing_partitions=missing,
+        )
 
     def is_missing(self, farm_id: str) -> bool:
         return (
@@ -623,6 +647,7 @@ class SensorExplanation(Result, frozen=True, kw_only=True):
 
 class SensorList(Result, frozen=True):
     sensors: list[SensorExplanation]
+    missing_partitions: tuple[int, ...] = ()  # See `FleetQuery.is_partial`.
 
 
 class ErrorBody(Result, frozen=True):

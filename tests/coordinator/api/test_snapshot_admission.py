@@ -12,12 +12,12 @@ from joulefed.coordinator.api.gateway.service import GatewayService
 from joulefed.coordinator.api.gateway.stream import GatewayStream
 from joulefed.coordinator.api.renewals import RenewalPage, RenewalSender
 from joulefed.coordinator.log.records import encode_stored
-from joulefed.coordinator.state.inspection import summarize_fleet
+from joulefed.coordinator.state.inspection import summarize_farms
 from joulefed.deployment import members
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.membership import Member, MemberState, ReplicaAddress
 from joulefed.protocol.messages import Connected, Declare, Declared, GatewayHealth, Retry
-from joulefed.protocol.operator import Renewal
+from joulefed.protocol.operator import Fleet, Renewal
 from joulefed.protocol.streams import MEMBERS_ID
 from joulefed.storage import pilot_marker
 from joulefed.storage.pilot_marker import get_pilot_marker_path, record_confirmation
@@ -41,7 +41,9 @@ async def is_admitted(worker, sender, *service_arguments):
 
 def is_awaited_by_growth(partition, view, sender):
     authority = Mock(**{"group_unrevoked_by_key.return_value": []})
-    keys = members._list_possibly_connected_gateways(authority, summarize_fleet(partition, view, 0.0))
+    keys = members._list_possibly_connected_gateways(
+        authority, Fleet(summarize_farms(partition, view, 0.0), [])
+    )
     return (sender.farm_id, sender.name) in keys
 
 

@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.state.batteries import list_batteries
 from joulefed.coordinator.state.explanations import CAUSES, describe_sensor, explain_sensor
-from joulefed.coordinator.state.inspection import explain_sensors, summarize_farms, summarize_fleet
+from joulefed.coordinator.state.inspection import count_sensors_by_budget, explain_sensors, summarize_farms
 from joulefed.coordinator.state.rounds import build_cluster_status
 from joulefed.gateway.mqtt.sensors import PROFILE as MQTT_PROFILE
 from joulefed.protocol.messages import Battery, CheckIns
@@ -170,7 +170,7 @@ def test_mqtt_sensor_has_no_battery_and_no_report():
     assert [note.split(":")[0] for note in sensor.notes] == ["It is an MQTT sensor"]
     listed = list_batteries(log.partition, BatteryQuery(), log.now_s)
     assert ([battery.sensor_id for battery in listed.batteries], listed.sensor_count) == (["radio"], 1)
-    assert sum(summarize_fleet(log.partition, log.view, log.now_s).energy_counts) == 1
+    assert sum(count_sensors_by_budget(log.partition, log.now_s)) == 1
 
 
 @pytest.mark.parametrize(

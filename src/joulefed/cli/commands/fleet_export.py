@@ -9,6 +9,7 @@ import typer
 from joulefed.archive.export import FILE_NAMES, export_fleet
 from joulefed.cli.connection import call_cluster
 from joulefed.cli.output import ConfigOption, JsonOption, print_notes, print_outcome
+from joulefed.client.replicas import describe_missing_partitions
 from joulefed.errors import InputError
 
 
@@ -23,6 +24,7 @@ def run_command(
     if not force and (existing := [name for name in FILE_NAMES if (directory / name).exists()]):
         raise InputError(f"{directory / existing[0]} exists: choose another directory, or pass --force")
     export = call_cluster(config, lambda client: export_fleet(client, directory))
+    print_notes(describe_missing_partitions(export.missing_partitions))
     if count := export.unmeasured_backhaul_count:
         cause = f"the updates of {count:,} gateway(s) were too few or too small to time the backhaul"
         print_notes([f"{cause}: fill in backhaul_bps, or the scenario's default applies"])

@@ -73,9 +73,15 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
     ready_count = sum(replica.is_ready for replica in status.replicas)
     print(
         f"replicas {ready_count} of {len(status.replicas)} ready; the cluster tolerates "
-        f"{status.tolerated_failure_count} more failure(s)\n"
+        f"{status.tolerated_failure_count} more failure(s){_describe_zones(status)}\n"
     )
     _print_replicas(status.replicas)
+
+
+def _describe_zones(status: ClusterStatus) -> str:
+    if status.critical_zones:
+        return f", but not the loss of zone {' or '.join(map(repr, status.critical_zones))}"
+    return ", or the loss of any one zone" * any(replica.zone for replica in status.replicas)
 
 
 def _describe_schedule(status: ClusterStatus) -> str:
@@ -128,11 +134,14 @@ async def _fetch_status(client: OperatorClient, config_path: Path) -> tuple[Clus
 
 def _print_replicas(replicas: Sequence[ReplicaStatus]) -> None:
     has_groups = any(item.group for item in replicas)
+    has_zones = any(item.zone for item in replicas)
+    placement = [*["zone"] * has_zones, *["group", "etcd"] * has_groups]
     print_table(
-        ["replica", *["group", "etcd"] * has_groups, "ready", "state", "member", "partitions", "detail"],
+        ["replica", *placement, "ready", "state", "member", "partitions", "detail"],
         (
             [
                 item.name,
+                *[item.zone] * has_zones,
                 *[item.group or "-", "yes" if item.is_voter else "no"] * has_groups,
                 "yes" if item.is_ready else "no",
                 item.state,

@@ -1,7 +1,7 @@
 """Summaries of a partition's farms and sensors for the operator. No I/O."""
 
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Set
 from itertools import islice
 
 import numpy as np
@@ -29,7 +29,6 @@ from joulefed.protocol.models import get_model_index
 from joulefed.protocol.operator import (
     ENERGY_BIN_EDGES_J,
     FarmStatus,
-    Fleet,
     GatewayLoad,
     SensorExplanation,
     SensorList,
@@ -47,15 +46,24 @@ MQTT_NOTE = (
 
 
 def summarize_farms(partition: Partition, view: View, now_s: float) -> list[FarmStatus]:
+    farms = describe_farms(partition, partition.registry.farms, view, now_s)
+    return add_refused_gateways(farms, partition, view, now_s)
+
+
+def describe_farms(
+    partition: Partition, farm_ids: Iterable[str], view: View, now_s: float
+) -> list[FarmStatus]:
+    """Omit those of `farm_ids` that the partition lacks."""
     registry = partition.registry
-    job_counts = partition.ledger.gateways.job_count.tolist()
+    job_counts = partition.ledger.gateways.job_count
     farms = []
-    for farm_id, farm in registry.farms.items():
+    for farm_id in filter(registry.farms.__contains__, farm_ids):
+        farm = registry.farms[farm_id]
         indexes = [gateway.index for gateway in farm.gateways.values()]
         times_s = [time_s for index in indexes if (time_s := registry.last_check_in_at_s[index]) is not None]
         silent_s = max(now_s - max(times_s), 0.0) if times_s else None
         loads = [
-            _describe_gateway(registry, item, job_counts[item.index], view.control, now_s)
+            _describe_gateway(registry, item, job_counts.item(item.index), view.control, now_s)
             for item in farm.gateways.values()
         ]
         update_count = sum(registry.update_counts.get(index, 0) for index in indexes)
@@ -63,10 +71,10 @@ def summarize_farms(partition: Partition, view: View, now_s: float) -> list[Farm
         is_silent &= not all(load.is_revoked for load in loads)
         key_id = farm.get_label_key_id()
         farms.append(FarmStatus(farm_id, len(farm.sensors), update_count, silent_s, is_silent, loads, key_id))
-    return _add_refused_gateways(farms, partition, view, now_s)
+    return farms
 
 
-def _add_refused_gateways(
+def add_refused_gateways(
     farms: list[FarmStatus], partition: Partition, view: View, now_s: float
 ) -> list[FarmStatus]:
     """Mark the gateways that are being refused as outdated. The registry may lack them, or their farms."""
@@ -121,22 +129,20 @@ def _describe_gateway(
     )
 
 
-def count_missing_farms(
-    partition_index: int, farms: list[FarmStatus], view: View, restored: GatewaySerials
-) -> int:
-    """Count the partition's farms in `restored` that are not in `farms`, and have an unrevoked gateway."""
+def count_missing_farms(farms: list[FarmStatus], view: View, restored: GatewaySerials) -> int:
+    """Count the farms of `restored` that are not in `farms`, and have an unrevoked gateway."""
     return sum(
-        compute_partition(farm_id, len(view.heads)) == partition_index
-        and not view.control.revoked_serials.issuperset(restored[farm_id].values())
+        not view.control.revoked_serials.issuperset(restored[farm_id].values())
         for farm_id in restored.keys() - {farm.farm_id for farm in farms}
     )
 
 
-def summarize_fleet(partition: Partition, view: View, now_s: float) -> Fleet:
+def count_sensors_by_budget(partition: Partition, now_s: float) -> list[int]:
+    """Return the count of each bin of `ENERGY_BIN_EDGES_J`."""
     sensors = np.arange(partition.ledger.sensors.row_count)
     budgets_j = partition.ledger.get_budgets(sensors[~find_mqtt_sensors(partition, sensors)], now_s)
     counts, _ = np.histogram(budgets_j[~np.isnan(budgets_j)].clip(min=0.0), [*ENERGY_BIN_EDGES_J, math.inf])
-    return Fleet(summarize_farms(partition, view, now_s), counts.tolist())
+    return [int(count) for count in counts]
 
 
 def explain_sensors(
@@ -211,11 +217,9 @@ def _find_model_name(
 def _match_sensors(partition: Partition, query: SensorQuery) -> Iterator[tuple[str, RegisteredFarm, str]]:
     """Other spellings are looked up, because normalizing every stored id would stall the partition."""
     spellings = list_common_spellings(query.sensor_id or "")
-    for farm_id, farm in partition.registry.farms.items():
-        if query.farm_id not in (None, farm_id):
-            continue
-        sensor_ids: Iterable[str] = farm.sensors
+    for farm_id, farm in partition.registry.select_farms(query.farm_id):
+        sensor_ids: Set[str] = farm.sensors.keys()
         if query.sensor_id is not None:
-            sensor_ids = farm.sensors.keys() & {query.sensor_id} or farm.sensors.keys() & spellings
+            sensor_ids = sensor_ids & {query.sensor_id} or sensor_ids & spellings
         for sensor_id in sorted(sensor_ids, key=compute_natural_key):
             yield farm_id, farm, sensor_id

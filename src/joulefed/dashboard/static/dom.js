@@ -103,9 +103,7 @@ export function createPager(name, offset, rowCount, hasMore) {
   );
 }
 
-/** Return a table of the page of `items` that starts at `offset`, or of the last one, and its pager. */
-export function createPagedTable(name, header, items, createRow, offset) {
-  const start = Math.min(offset, PAGE_ROW_COUNT * Math.floor((items.length - 1) / PAGE_ROW_COUNT));
-  const rows = items.slice(start, start + PAGE_ROW_COUNT).map(createRow);
-  return [createTable(header, rows), createPager(name, start, rows.length, start + rows.length < items.length)];
+/** Return a table of `rows`, which start at `offset` of `totalCount`, and its pager. */
+export function createPagedTable(name, header, rows, offset, totalCount) {
+  return [createTable(header, rows), createPager(name, offset, rows.length, offset + rows.length < totalCount)];
 }

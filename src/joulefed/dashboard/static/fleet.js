@@ -4,51 +4,22 @@ import { drawBarChart, formatTick } from "./charts.js";
 import { createElement, createLabel, createMeter, createNote, createPagedTable } from "./dom.js";
 import { formatCount, formatDuration, formatNoun, setContent } from "./dom.js";
 
-const naturalOrder = new Intl.Collator("en", { numeric: true });
-
-const MAX_SILENCE_S = 43200; // A gateway without sensors declares its health up to 9 hours apart.
-
-const getLoad = (gateway) => (gateway.is_revoked ? 0 : gateway.job_count / (gateway.capacity || 1));
-const getPeakLoad = (farm) => Math.max(0, ...farm.gateways.map(getLoad));
-const isFarmRevoked = (farm) => farm.gateways.length > 0 && farm.gateways.every((gateway) => gateway.is_revoked);
-
-/** Return why an unrevoked gateway does not work, or null. */
-function findGatewayFault({ is_revoked, certificate_expiry_unix_s, last_contact_s, broker_fault, models }) {
-  if (is_revoked) return null;
-  if (1000 * (certificate_expiry_unix_s ?? Infinity) < Date.now()) return "its certificate has expired";
-  if (last_contact_s > MAX_SILENCE_S) return `no contact for ${formatDuration(last_contact_s)}`;
-  if (broker_fault) return `MQTT fault (${broker_fault.replaceAll("_", " ")})`;
-  const model = models.find(({ fault }) => fault);
-  return model ? `cannot run ${model.name} (${model.fault.replaceAll("_", " ")})` : null;
-}
-
-function createGatewayLoad(gateway) {
-  const { gateway_id, job_count, capacity, is_revoked } = gateway;
-  const fault = is_revoked ? "revoked" : findGatewayFault(gateway);
+function createGatewayLoad({ gateway_id, job_count, capacity, is_revoked }, fault) {
+  if (is_revoked) return createLabel(`${gateway_id}: revoked`, "sentence bad");
   const label = fault ? createLabel(`${gateway_id}: ${fault}`, "sentence bad") : "";
-  if (is_revoked) return label;
   const meter = createMeter(job_count, capacity, gateway_id);
   return createElement("div", {}, createElement("div", { class: "load" }, meter, `${job_count} / ${capacity}`), label);
 }
 
-/** List the farms whose id contains `filterText`: those with a warning first, then by their busiest gateway. */
-export function renderFarms(farms, listWarnings, filterText, offset) {
-  const hasFault = (farm) => farm.is_silent || farm.gateways.some(findGatewayFault);
-  const getPriority = (farm) => 2 * listWarnings(farm).length + hasFault(farm);
-  const revokedCount = farms.filter(isFarmRevoked).length;
-  const silentCount = farms.filter((farm) => farm.is_silent).length;
-  const fullCount = farms.filter((farm) => getPeakLoad(farm) >= 1).length;
+/** `page` has the farms whose id contains `filterText`, in the server's order. */
+export function renderFarms(page, listWarnings, filterText) {
   setContent(
     "farm-summary",
-    `${formatCount(farms.length)} in all, ${formatCount(fullCount)} at capacity, `,
-    createLabel(`${formatCount(silentCount)} silent`, silentCount ? "bad" : ""),
-    revokedCount ? `, ${formatCount(revokedCount)} revoked` : "",
+    `${formatCount(page.farm_count)} in all, ${formatCount(page.full_count)} at capacity, `,
+    createLabel(`${formatCount(page.silent_count)} silent`, page.silent_count ? "bad" : ""),
+    page.revoked_count ? `, ${formatCount(page.revoked_count)} revoked` : "",
   );
-  const matches = farms
-    .filter((farm) => farm.farm_id.toLowerCase().includes(filterText.toLowerCase()))
-    .sort((left, right) => naturalOrder.compare(left.farm_id, right.farm_id))
-    .sort((left, right) => getPriority(right) - getPriority(left) || getPeakLoad(right) - getPeakLoad(left));
-  const createRow = (farm) => {
+  const createRow = ({ farm, faults }) => {
     const age = farm.silent_s === null ? "never" : `${formatDuration(Math.round(farm.silent_s))} ago`;
     return [
       createElement(
@@ -59,16 +30,14 @@ export function renderFarms(farms, listWarnings, filterText, offset) {
       ),
       formatCount(farm.sensor_count),
       formatCount(farm.update_count),
-      createElement("div", {}, ...farm.gateways.map(createGatewayLoad)),
+      createElement("div", {}, ...farm.gateways.map((gateway, index) => createGatewayLoad(gateway, faults[index]))),
       farm.is_silent ? createLabel(`silent: ${age}`, "bad") : age,
     ];
   };
   const header = ["Farm", "Sensors", "Updates", "Offloads / capacity", "Last check-in"];
-  const emptyText = farms.length ? `No farm matches "${filterText}".` : "No gateway has connected.";
-  setContent(
-    "farms",
-    ...(matches.length ? createPagedTable("farms", header, matches, createRow, offset) : [createNote(emptyText)]),
-  );
+  const emptyText = page.farm_count ? `No farm matches "${filterText}".` : "No gateway has connected.";
+  const table = createPagedTable("farms", header, page.rows.map(createRow), page.offset, page.match_count);
+  setContent("farms", ...(page.rows.length ? table : [createNote(emptyText)]));
 }
 
 export function renderEnergy({ energy_counts, energy_bin_edges_j }) {

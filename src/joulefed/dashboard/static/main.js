@@ -15,26 +15,17 @@ const SLOW_INTERVAL_MS = 3000;
 const FLEET_SCAN_INTERVAL_MS = 15000;
 
 const offsets = { farms: 0, sensors: 0, "round-details": 0 }; // Of the page that each list shows.
-let farms = [];
 let quarantinedFarmIds = [];
 let outliers = [];
 let models = [];
 let comparisons = [];
-let roundDetails = { roundId: undefined, explanation: null };
+let roundDetails = { roundId: undefined, page: null };
 
 const getSelection = () => Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
 const listWarnings = ({ farm_id }) => [
   ...(quarantinedFarmIds.includes(farm_id) ? ["in quarantine"] : []),
   ...outliers.filter((outlier) => outlier.farm_id === farm_id).map(describeOutlier),
 ];
-
-function showFarms() {
-  // A forced quarantine names a farm that has not connected.
-  const unconnected = quarantinedFarmIds
-    .filter((farmId) => !farms.some((farm) => farm.farm_id === farmId))
-    .map((farm_id) => ({ farm_id, sensor_count: 0, update_count: 0, silent_s: null, is_silent: true, gateways: [] }));
-  renderFarms([...farms, ...unconnected], listWarnings, getElement("farm-filter").value, offsets.farms);
-}
 
 async function refreshStatus() {
   const status = await fetchJson("status");
@@ -61,10 +52,13 @@ async function refreshRounds() {
 }
 
 async function refreshFleet() {
-  const fleet = await fetchJson("fleet");
-  farms = fleet.farms;
-  showFarms();
-  renderEnergy(fleet);
+  const getQuery = () => ({ filter: getElement("farm-filter").value, offset: offsets.farms });
+  const query = getQuery();
+  const warnedIds = [...quarantinedFarmIds, ...outliers.map((outlier) => outlier.farm_id)];
+  const page = await fetchJson("fleet", [...Object.entries(query), ...warnedIds.map((id) => ["warned", id])]);
+  if (JSON.stringify(query) !== JSON.stringify(getQuery())) return;
+  renderFarms(page, listWarnings, query.filter);
+  renderEnergy(page);
 }
 
 async function refreshSensors() {
@@ -80,28 +74,29 @@ async function refreshSensors() {
   renderExplanation(matches.length === 1 ? matches[0] : null);
 }
 
-const showRoundDetails = () => renderRoundDetails(roundDetails.explanation, offsets["round-details"]);
-
 /** Late reports change a round's explanation until it is final, and the cause of an error can end. */
 async function refreshRoundDetails() {
   const details = roundDetails;
-  if (!details.roundId || details.explanation.is_final) return;
-  try {
-    details.explanation = await fetchJson("round", { id: details.roundId });
-  } catch (error) {
-    if (details.explanation.round) throw error; // The earlier explanation stays, and is marked as out of date.
-    details.explanation = { summary: `Round ${details.roundId} cannot be explained: ${error.message}.` };
+  const offset = offsets["round-details"];
+  if (details.roundId && !(details.page.explanation.is_final && details.page.offset === offset)) {
+    try {
+      const page = await fetchJson("round", { id: details.roundId, offset });
+      if (offset === offsets["round-details"]) details.page = page;
+    } catch (error) {
+      if (details.page.rows) throw error; // The earlier explanation stays, and is marked as out of date.
+      details.page = { explanation: { summary: `Round ${details.roundId} cannot be explained: ${error.message}.` } };
+    }
   }
-  showRoundDetails();
+  renderRoundDetails(roundDetails.page);
 }
 
 /** Fetch the selected round, unless it is already shown. */
 async function loadRoundDetails() {
   const { round } = getSelection();
   if (round === roundDetails.roundId) return;
-  roundDetails = { roundId: round, explanation: round ? { summary: `Reading round ${round}…` } : null };
+  roundDetails = { roundId: round, page: round ? { explanation: { summary: `Reading round ${round}…` } } : null };
+  renderRoundDetails(roundDetails.page);
   await turnPage("round-details", 0);
-  await refreshRoundFeed();
   getElement("round-details-panel").scrollIntoView({ block: "nearest" });
 }
 
@@ -111,7 +106,7 @@ const refreshRoundFeed = startFeed(["round-details-panel"], SLOW_INTERVAL_MS, re
 startFeed(["replicas", "majority"], SLOW_INTERVAL_MS, async () => renderReplicas(await fetchJson("replicas")));
 const refreshHistoryFeed = startFeed(["history", "history-chart", "fleet-loss", "validation"], SLOW_INTERVAL_MS, refreshRounds);
 startFeed(["loss"], SLOW_INTERVAL_MS, async () => renderHeldOutLoss(await fetchJson("losses")));
-startFeed(["farms", "farm-summary", "energy"], SLOW_INTERVAL_MS, refreshFleet);
+const refreshFleetFeed = startFeed(["farms", "farm-summary", "energy"], SLOW_INTERVAL_MS, refreshFleet);
 startFeed(["batteries"], FLEET_SCAN_INTERVAL_MS, async () => renderBatteries(await fetchJson("batteries")));
 const refreshSensorFeed = startFeed(["sensors", "explanation"], SLOW_INTERVAL_MS, refreshSensors);
 
@@ -145,11 +140,11 @@ function selectModel(model) {
 
 async function turnPage(name, offset) {
   offsets[name] = offset;
-  await { farms: showFarms, sensors: refreshSensorFeed, "round-details": showRoundDetails }[name]();
+  await { farms: refreshFleetFeed, sensors: refreshSensorFeed, "round-details": refreshRoundFeed }[name]();
   getElement(name).scrollTop = 0;
 }
 
-getElement("farm-filter").addEventListener("input", showFarms);
+getElement("farm-filter").addEventListener("input", refreshFleetFeed);
 getElement("sensor-search").addEventListener("submit", (event) => {
   event.preventDefault();
   selectView({ sensor: event.target.elements.sensor_id.value.trim() });

@@ -32,11 +32,12 @@ const describeSitOuts = (counts) =>
     .map(([reason, count]) => `${formatCount(count)} ${reason.replaceAll("_", " ")}`)
     .join(", ");
 
-/** `explanation` is null if no round is selected, and has only a `summary` if the round cannot be read. */
-export function renderRoundDetails(explanation, offset) {
-  getElement("round-details-panel").hidden = !explanation;
-  const { summary = "", farms = [], limiting_farm_ids = [] } = explanation ?? {};
-  const gateways = farms.flatMap(({ farm_id, gateways }) => gateways.map((gateway) => ({ farm_id, ...gateway })));
+/** `page` is null if no round is selected, and has only `explanation.summary` if the round cannot be read. */
+export function renderRoundDetails(page) {
+  getElement("round-details-panel").hidden = !page;
+  const { explanation = {}, rows = [], offset, row_count } = page ?? {};
+  const { summary = "", limiting_farm_ids = [] } = explanation;
+  const gateways = rows.map(([farm_id, gateway]) => ({ farm_id, ...gateway }));
   const createRow = (item) => [
     createElement("button", { "data-farm": item.farm_id }, item.farm_id),
     createLabel(item.gateway_id, "name"),
@@ -49,5 +50,5 @@ export function renderRoundDetails(explanation, offset) {
   ];
   setContent("round-summary", summary);
   setContent("round-legend", ...(gateways.length ? createLegend(gateways) : []));
-  setContent("round-details", ...(gateways.length ? createPagedTable("round-details", HEADER, gateways, createRow, offset) : []));
+  setContent("round-details", ...(gateways.length ? createPagedTable("round-details", HEADER, gateways.map(createRow), offset, row_count) : []));
 }

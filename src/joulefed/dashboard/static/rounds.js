@@ -62,8 +62,9 @@ export function renderStatus(status) {
 }
 
 export function renderReplicas(replicas) {
-  const createItem = ({ name, group, is_ready, state, detail, partitions }) => {
-    const label = group ? `${name} (${group})` : name;
+  const createItem = ({ name, group, zone, is_ready, state, detail, partitions }) => {
+    const placement = [group, zone].filter(Boolean).join(", ");
+    const label = placement ? `${name} (${placement})` : name;
     return is_ready
       ? createElement("li", { class: "good", title: `owns partitions [${partitions}]` }, `${label}: ready`)
       : createElement("li", { class: "bad", title: detail }, `${label}: not ready (${state.replaceAll("_", " ")})`);

@@ -45,6 +45,7 @@ class GateStatus(msgspec.Struct, frozen=True):
     disk: Disk = Disk()  # At its last inspection.
     etcd_error: str = ""  # Why its running etcd member counts in no majority.
     admits_new_gateways: bool = False  # See `storage/pilot_marker.py`.
+    zones: dict[str, str] | None = None  # Those in its configuration.
 
 
 class PositionReport(msgspec.Struct, frozen=True):

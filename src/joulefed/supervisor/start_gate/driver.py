@@ -148,6 +148,7 @@ class GateDriver(ABC):
             self.is_rebuilding,
             self._disk_error if self.state.phase is Phase.SERVING else "",
             admits_new_gateways=self.state.phase is Phase.SERVING and not self._is_unconfirmed(),
+            zones=self.config.zones,
         )
 
     def _is_unconfirmed(self) -> bool:

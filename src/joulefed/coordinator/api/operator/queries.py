@@ -10,12 +10,13 @@ from msgspec.structs import replace
 from joulefed.coordinator.api import metrics
 from joulefed.coordinator.log import history
 from joulefed.coordinator.log.formats import RoundRecord
-from joulefed.coordinator.log.records import View, encode_stored
+from joulefed.coordinator.log.records import GatewaySerials, View, encode_stored
 from joulefed.coordinator.log.round_ledgers import read_round_ledger
 from joulefed.coordinator.state import inspection
 from joulefed.coordinator.state.batteries import list_batteries
 from joulefed.coordinator.state.model_commands import get_model
 from joulefed.coordinator.state.outcomes import add_scores, list_scores
+from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.quality import collect_figures
 from joulefed.coordinator.state.rounds import build_cluster_status
 from joulefed.coordinator.state.validation import compare_models
@@ -32,6 +33,7 @@ from joulefed.storage.refs import FILE_NAME_PATTERN, BlobKind, BlobRef
 
 OWNER_TIMEOUT_S = 3.0
 MAX_SKIPPED_ROUND_COUNT = 3
+FARMS_PER_STEP = 200  # About 2 ms of the event loop.
 
 
 class Queries:
@@ -41,6 +43,7 @@ class Queries:
         self, worker: Worker, gateway_generations: operator.GatewayGenerations | None = None
     ) -> None:
         self._gateway_generations = gateway_generations or operator.GatewayGenerations({})
+        self._restored_farms: dict[tuple[BlobRef | None, int], GatewaySerials] = {}
         self._worker = worker
         self._tracker = worker.tracker
         self._read_blob = worker.blobs.read_blob
@@ -59,12 +62,11 @@ class Queries:
         """Return this worker's metrics in the Prometheus text format."""
         worker, view, now_s = self._worker, self._tracker.view, self._tracker.clock.get_time()
         owner = worker.owner
-        farms = inspection.summarize_farms(owner.partition, view, now_s) if owner else None
         view_age_s = time.monotonic() - self._tracker.current_at_s
+        farms = await self._summarize_farms(owner.partition) if owner else None
         missing_count = 0
         if farms is not None:
-            restored = await history.read_restored_serials(self._read_blob, view.control)
-            missing_count = inspection.count_missing_farms(worker.index, farms, view, restored)
+            missing_count = inspection.count_missing_farms(farms, view, await self._read_restored_farms(view))
         directory = worker.config.data_directory
         samples = metrics.sample_worker(
             directory, self._certificate_expiry_unix_s, view_age_s, farms, missing_count
@@ -83,6 +85,33 @@ class Queries:
                 await self._find_quality(record), view.control.quarantined_farm_ids
             )
         return worker.metrics.render_metrics(samples)
+
+    async def _summarize_farms(self, partition: Partition) -> list[operator.FarmStatus]:
+        """Yield to the gateways' requests after each step. The partition may change meanwhile."""
+        farm_ids = list(partition.registry.farms)
+        farms = []
+        for start in range(0, len(farm_ids), FARMS_PER_STEP):
+            step_ids = farm_ids[start : start + FARMS_PER_STEP]
+            now_s = self._tracker.clock.get_time()
+            farms += inspection.describe_farms(partition, step_ids, self._tracker.view, now_s)
+            await asyncio.sleep(0)
+        return inspection.add_refused_gateways(
+            farms, partition, self._tracker.view, self._tracker.clock.get_time()
+        )
+
+    async def _read_restored_farms(self, view: View) -> GatewaySerials:
+        """Return this partition's gateways in the restored backup. Its record has the whole fleet's."""
+        key = (view.control.restore_record, len(view.heads))
+        if key not in self._restored_farms:
+            serials = await history.read_restored_serials(self._read_blob, view.control)
+            farms = {}
+            for index, (farm_id, gateways) in enumerate(serials.items()):
+                if compute_partition(farm_id, len(view.heads)) == self._worker.index:
+                    farms[farm_id] = gateways
+                if index % FARMS_PER_STEP == 0:
+                    await asyncio.sleep(0)
+            self._restored_farms = {key: farms}
+        return self._restored_farms[key]
 
     async def _find_quality(self, newest: RoundRecord) -> Quality:
         """Look past the rounds that have none, such as a rollback, so that an alert does not resolve."""
@@ -136,10 +165,12 @@ class Queries:
         )
         return encode_stored(replace(model, step=None, step_count=0))
 
-    async def compare_models(self, parameters: operator.Parameters) -> operator.ModelComparisons:
+    async def compare_models(self, query: operator.ComparisonQuery) -> operator.ModelComparisons:
         """Compare each candidate with the serving model of its kind, on the same held-out labels."""
         control = self._tracker.view.control
-        parts, _ = await self._ask_owners(endpoints.PARTITION_FIGURES, parameters)
+        parts, _ = await self._ask_owners(
+            endpoints.PARTITION_FIGURES, operator.Parameters(), is_partial=query.is_partial
+        )
         figures = [msgspec.msgpack.decode(part, type=GatewayFigures) for part in parts]
         comparisons = []
         for model_id, model in control.active_models.items():
@@ -185,18 +216,19 @@ class Queries:
         parts, missing = await self._ask_owners(
             endpoints.PARTITION_FLEET, operator.Parameters(), query.partition, query.is_partial
         )
-        farms = sorted((farm for part in parts for farm in part.farms), key=lambda farm: farm.farm_id)
-        energy_counts = list(map(sum, zip(*(part.energy_counts for part in parts), strict=True)))
         round_id = self._tracker.view.control.restored_round_id
-        fleet = operator.Fleet(farms, energy_counts, is_restored=round_id > 0, restored_round_id=round_id)
-        return replace(fleet, partition_count=count, missing_partitions=missing) if missing else fleet
+        header = operator.Fleet(
+            [], [], is_restored=round_id > 0, restored_round_id=round_id, missing_partitions=missing
+        )
+        return operator.Fleet.merge_pages([header, *parts], count)
 
     async def explain_sensors(self, query: operator.SensorQuery) -> operator.SensorList:
         """Return the budget, the costs and the last decision of a sensor, or of a farm's sensors."""
-        parts, _ = await self._ask_owners(
-            endpoints.PARTITION_SENSORS, query, self._find_partition(query.farm_id)
+        parts, missing = await self._ask_owners(
+            endpoints.PARTITION_SENSORS, query, self._find_partition(query.farm_id), query.is_partial
         )
-        return operator.SensorList([sensor for part in parts for sensor in part.sensors][: query.limit])
+        sensors = [sensor for part in parts for sensor in part.sensors]
+        return operator.SensorList(sensors[: query.limit], missing)
 
     async def list_batteries(self, query: operator.BatteryQuery) -> operator.BatteryList:
         """List the sensors whose batteries will run out first."""
@@ -271,8 +303,9 @@ class Queries:
             raise InputError(str(error)) from error
 
     async def get_partition_fleet(self, _: operator.Parameters) -> operator.Fleet:
-        view, now_s = self._tracker.view, self._tracker.clock.get_time()
-        return inspection.summarize_fleet(self._worker.get_owned_partition(), view, now_s)
+        partition = self._worker.get_owned_partition()
+        energy_counts = inspection.count_sensors_by_budget(partition, self._tracker.clock.get_time())
+        return operator.Fleet(await self._summarize_farms(partition), energy_counts)
 
     async def get_partition_figures(self, _: operator.Parameters) -> bytes:
         control, now_s = self._tracker.view.control, self._tracker.clock.get_time()
