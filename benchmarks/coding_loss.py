@@ -145,6 +145,7 @@ class Training:
             batch.round_id, PERIOD_S * batch.round_id, members, DEFAULT_SIGNAL_RATIO
         )
         noise_std = compute_noise_std(self._table.layout, 1 / len(self.federation.farms), None)
+        noise_std *= self._budgets[farm.farm_id].noise_fraction
         block_sums = decode_block_sums(batch, self._table.layout)
         noised = add_noise(
             block_sums,

@@ -64,6 +64,10 @@ class Federation:
     def plots(self) -> list[Plot]:
         return [plot for farm in self.farms for plot in farm.plots]
 
+    @cached_property
+    def test_plots(self) -> list[Plot]:
+        return self.plots[:: math.ceil(len(self.plots) / MAX_TEST_PLOT_COUNT)]
+
     def transmit_batch(self, batch: FarmBatch) -> Values:
         """Return `batch.sums` as the coordinator decodes them."""
         return batch.sums
@@ -106,10 +110,15 @@ class Federation:
 
     def compute_test_loss(self, weights: Values) -> float:
         """Return the expected log loss on true labels of the days that follow all training."""
+        return float(self.compute_plot_losses(weights).mean())
+
+    def compute_plot_losses(self, weights: Values) -> Values:
+        """Return that loss for each of `test_plots`."""
         inputs, risks = self._test_examples
         with torch.no_grad():
-            predictions = self.trainer.load_network(weights).eval()(inputs)
-        return float(torch.nn.functional.binary_cross_entropy(predictions.nan_to_num(0.0), risks))
+            predictions = self.trainer.load_network(weights).eval()(inputs).nan_to_num(0.0)
+        losses = torch.nn.functional.binary_cross_entropy(predictions, risks, reduction="none")
+        return losses.view(len(self.test_plots), -1).mean(1).numpy()
 
     def compute_central_loss(self) -> float:
         """Return the lowest test loss among 30 checkpoints of Adam on all known randomized labels."""
@@ -136,7 +145,7 @@ class Federation:
 
     @cached_property
     def _test_examples(self) -> tuple[torch.Tensor, torch.Tensor]:
-        plots = self.plots[:: math.ceil(len(self.plots) / MAX_TEST_PLOT_COUNT)]
+        plots = self.test_plots
         inputs = torch.cat([build_inputs(plot.readings, plot.labels.times_s[TEST_DAYS])[0] for plot in plots])
         risks = np.concatenate([plot.risks[TEST_DAYS] for plot in plots])
         return inputs, torch.from_numpy(risks).float()

@@ -10,12 +10,12 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from joulefed.deployment.gateway_checks import check_jobs
+from joulefed.deployment.gateway_checks import check_jobs, check_noise
 from joulefed.gateway.backhaul import declarations
 from joulefed.gateway.hooks import GatewayHooks
 from joulefed.gateway.jobs import core_pool, job_pool
 from joulefed.gateway.store.farm_store import FarmStore
-from joulefed.gateway.store.privacy_ledger import load_ledger
+from joulefed.gateway.store.privacy_ledger import LedgerStore
 from joulefed.learning.held_out import compute_validation_losses, find_held_out_rows, split_history
 from joulefed.learning.labels import LabelKey, randomize_labels
 from joulefed.learning.noise import MAX_BALANCE, SPENT_FRACTION
@@ -52,6 +52,7 @@ from tests.support.gateway_farm import (
     send_check_in,
     wait_for_final_state,
 )
+from tests.support.sealing import create_zero_bytes, needs_accountant
 from tests.support.waiting import wait_until
 
 HUMIDITY = create_entry(1, "humidity")
@@ -293,7 +294,7 @@ async def test_batches_of_all_models_spend_one_budget(farm, set_models):
             await wait_until_trainable(farm, model_id)
         assert await run_offload(farm, sensor_id, model_id) is JobState.SAVED
     assert [item.noise_std > 0 for item in farm.coordinator.accepted_batches] == [True, True, False]
-    balance = load_ledger(farm.directory / "gateway", 0).budget.balance
+    balance = LedgerStore(farm.directory / "gateway", lambda: 0).ledger.budget.balance
     assert balance == pytest.approx(MAX_BALANCE * (1 - SPENT_FRACTION) ** 2, abs=1e-3)
 
 
@@ -362,3 +363,41 @@ async def test_candidate_is_compared_with_the_built_in_model_on_the_same_held_ou
     assert (comparison.loss, comparison.serving_loss) == pytest.approx((losses[768], losses[0]), rel=1e-4)
     set_models(replace(HUMIDITY, promotion_number=1), default_promotion=None)
     await wait_until(lambda: find_declaration(farm, 1).comparison is None)
+
+
+async def test_noised_comparison_spends_the_budget_of_the_validations_and_skips_versions(farm, set_models):
+    with FarmStore(farm.directory / "gateway") as store:
+        store.add_observations(("plot", START_S + 86400 * day, 1.0) for day in range(8, 63))
+    gateway = await farm.start_gateway()
+    gateway.readings.import_readings({"a": create_readings(24 * 64)})
+    set_models(HUMIDITY)
+    await wait_until(lambda: getattr(find_declaration(farm, 1), "comparison", None))
+    runner = gateway.models.added[1]
+    noise = runner.validator.series.noise
+    noise.random_bytes = create_zero_bytes
+    farm.coordinator.update_terms(1, version=768)  # It is better by more than 0.1.
+    await wait_until(lambda: getattr(find_declaration(farm, 1).comparison, "version", 0) == 768)
+    comparison = find_declaration(farm, 1).comparison
+    assert -0.02 < comparison.loss - comparison.serving_loss < -0.005
+    assert noise.ledger is gateway._service.delivery.sealer.store
+
+    for version in (769, 770):
+        farm.coordinator.update_terms(1, version=version)
+        await wait_until(lambda: runner.cache.model.version == version)  # noqa: B023
+        await wait_until(lambda: version in runner.validator.series._scores)  # noqa: B023
+    await wait_until(lambda: getattr(find_declaration(farm, 1).comparison, "version", 0) == 770)
+    declared = (model for item in farm.coordinator.list_requests(Declare) for model in item.models)
+    assert 769 not in {model.comparison.version for model in declared if model.comparison}
+
+
+@needs_accountant
+async def test_formal_budget_stops_an_added_model_but_not_the_built_in_one(farm, set_models):
+    gateway = await farm.start_gateway(update_epsilon=1.0, update_batch_count=1)
+    set_models(HUMIDITY)
+    await wait_until_trainable(farm, 1)
+    assert "built-in model's batches get no noise" in str(check_noise(gateway._config))
+    assert await run_offload(farm, "a", 1) is JobState.SAVED
+    await wait_until(lambda: find_declaration(farm, 1).label_policy is LabelPolicy.BUDGET_SPENT)
+    assert await run_offload(farm, "b", 0) is JobState.SAVED
+    assert [bool(batch.noise_std) for batch in farm.coordinator.accepted_batches] == [True, False]
+    assert farm.coordinator.list_requests(Declare)[-1].label_policy is LabelPolicy.RANDOMIZED

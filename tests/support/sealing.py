@@ -29,6 +29,11 @@ def create_sealer(data_directory, get_unix_time=lambda: 1e9, **settings):
     return BatchSealer(config, get_unix_time)
 
 
+def create_zero_bytes(count):
+    """Return bytes for which `draw_normals` yields zeros."""
+    return b"\xff" * count
+
+
 def create_parts(updates, day_count=32):
     """Return the input of `seal_batch` for `updates`, whose sensors are s0, s1 and so on."""
     return [

@@ -1,5 +1,6 @@
 """`doctor`'s checks on a gateway's own machine."""
 
+import math
 import queue
 import time
 
@@ -42,9 +43,10 @@ def check_labels(config: GatewayConfig) -> list[Finding]:
 
 
 def check_noise(config: GatewayConfig) -> list[Finding]:
-    if not config.model.is_validated:
+    is_formal = math.isfinite(config.update_epsilon)
+    if not config.model.is_validated and not is_formal:
         return []
-    if not config.adds_noise:
+    if not config.adds_noise and not is_formal:
         return [Finding("noise", Severity.OK, "update_signal_ratio=inf: updates reveal the readings")]
     try:
         sealer = BatchSealer(config, time.time)
@@ -56,6 +58,8 @@ def check_noise(config: GatewayConfig) -> list[Finding]:
     detail = f"added with update_signal_ratio={config.update_signal_ratio:g}"
     if sealer.is_formal:
         detail += f"; {sealer.spent_fraction:.0%} of update_epsilon={config.update_epsilon:g} is spent"
+    if not config.model.is_validated:
+        detail += ". That covers the added models: the built-in model's batches get no noise"
     return [Finding("noise", Severity.OK, detail)]
 
 

@@ -128,8 +128,8 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     label_epsilon: LabelEpsilon = DEFAULT_LABEL_EPSILON  # Of later observations (docs/reference/privacy.md).
     label_epsilons: dict[LabelKind, LabelEpsilon] | None = None  # Of further kinds of label.
     update_signal_ratio: SignalRatio = DEFAULT_SIGNAL_RATIO  # Of a custom model's batches, to their noise.
-    # A formal bound on all that the farm's batches reveal. Off by default, because training ends when it is
-    # spent. Set it where a contract or a law asks for differential privacy (journal/update-noise.md).
+    # A formal bound on all that custom models' batches reveal. Off by default, because training ends when it
+    # is spent. Set it where a contract or a law asks for differential privacy (journal/update-noise.md).
     update_epsilon: Annotated[float, Meta(ge=0.01)] = math.inf
     update_delta: Annotated[float, Meta(ge=1e-12, le=0.01)] = 1e-6
     update_batch_count: PositiveCount = 32  # The batches of this gateway that divide its part equally.
@@ -165,8 +165,6 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     forecast_mqtt: ForecastMqttSettings | None = None
 
     def __post_init__(self) -> None:
-        if math.isfinite(self.update_epsilon) and not self.adds_noise:
-            raise ValueError(f"update_epsilon={self.update_epsilon:g} applies only to a custom model.trainer")
         if DEFAULT_LABEL_KIND in (self.label_epsilons or {}):
             raise ValueError(f"label_epsilons has the kind {DEFAULT_LABEL_KIND!r}: set label_epsilon instead")
 

@@ -5,7 +5,8 @@ divided by the noise's standard deviation. The squared ratios of all batches add
 to different rounds, to one round, or repeat an update. So each batch spends a part of one budget.
 
 The noise is as large as the model tolerates, and the clip norm follows from the budget. A farm with little
-budget therefore sends less signal, and never more noise. Neither number depends on a reading.
+budget therefore sends less signal, and also less noise, which would undo what the model has learned.
+Neither number depends on a reading.
 """
 
 import math
@@ -23,7 +24,7 @@ from joulefed.protocol.settings import ModelLayout, compute_max_noise_std
 from joulefed.protocol.tensors import STATISTIC_KINDS, TensorKind
 
 # journal/update-noise.md has the measurements behind these constants.
-DEFAULT_SIGNAL_RATIO = 1.5  # Of all batches of BUDGET_ROUND_COUNT rounds together.
+DEFAULT_SIGNAL_RATIO = 1.3  # Of all batches of BUDGET_ROUND_COUNT rounds together.
 MIN_SIGNAL_RATIO = 0.1
 FULL_DAY_COUNT = 32
 DAY_EXPONENT = 1 / 3  # Updates of n days get (n / FULL_DAY_COUNT) ** DAY_EXPONENT of that ratio.
@@ -33,9 +34,11 @@ REFILL_INTERVAL_S = 900.0  # A pause refills the budget like one round per inter
 MAX_BALANCE = 0.75  # Of the budget. The rounds refill the rest.
 REFILL_FRACTION = (1 - MAX_BALANCE) / BUDGET_ROUND_COUNT  # Of the budget, per round.
 SPENT_FRACTION = 1 / 16  # Of the balance, per batch.
+FULL_NOISE_BALANCE = 0.35  # Below it, a batch's noise and clip norm shrink in proportion to the balance.
+LOW_BALANCE = 0.1  # Below it they shrink no further, and the model may rest. 32 batches reach it.
 STATISTIC_FRACTION = 0.1  # Of a batch's squared signal ratio, if the model has running statistics.
 MAX_STATISTIC_NOISE_STD = 0.1  # In the statistic's unit. The coordinator allows a change of ten times that.
-VERSION_NOISE_SCALE = 0.14  # Of parameter_count ** -0.25, which is about the size of a network's weights.
+VERSION_NOISE_SCALE = 0.28  # Of parameter_count ** -0.25, which is about the size of a network's weights.
 _DAY_S = 86400
 _CHUNK_VALUE_COUNT = 2**16
 
@@ -57,17 +60,31 @@ class NoiseBudget(msgspec.Struct, frozen=True):
     round_id: int = 0  # Of the last batch.
     unix_time_s: float = 0.0  # It never decreases, or the correction of a slow clock would count as a pause.
 
+    @property
+    def noise_fraction(self) -> float:
+        """Of `compute_noise_std`, for the batch that left this balance."""
+        return min(max(self.balance, LOW_BALANCE) / FULL_NOISE_BALANCE, 1.0)
+
+    def refill_balance(self, unix_time_s: float, round_id: int = 0) -> "NoiseBudget":
+        refill_count = max((unix_time_s - self.unix_time_s) / REFILL_INTERVAL_S, round_id > self.round_id)
+        balance = min(self.balance + refill_count * REFILL_FRACTION, MAX_BALANCE)
+        return NoiseBudget(balance, round_id, max(unix_time_s, self.unix_time_s))
+
     def spend_on_batch(
         self, round_id: int, unix_time_s: float, members: Collection[WeightedDays], total_ratio: float
     ) -> tuple[float, "NoiseBudget"]:
         """Return the signal ratio of the next batch, and the budget that it leaves of `total_ratio` ** 2."""
-        refill_count = max((unix_time_s - self.unix_time_s) / REFILL_INTERVAL_S, round_id > self.round_id)
-        balance = min(self.balance + refill_count * REFILL_FRACTION, MAX_BALANCE)
-        spent = SPENT_FRACTION * balance
+        budget = self.refill_balance(unix_time_s, round_id)
+        spent = SPENT_FRACTION * budget.balance
         total_weight = sum(member.weight for member in members)
         day_count = total_weight / sum(member.weight / member.day_count for member in members)
-        signal_ratio = total_ratio * min(day_count / FULL_DAY_COUNT, 1.0) ** DAY_EXPONENT * math.sqrt(spent)
-        return signal_ratio, NoiseBudget(balance - spent, round_id, max(unix_time_s, self.unix_time_s))
+        signal_ratio = scale_signal_ratio(total_ratio, day_count) * math.sqrt(spent)
+        return signal_ratio, msgspec.structs.replace(budget, balance=budget.balance - spent)
+
+
+def scale_signal_ratio(total_ratio: float, day_count: float) -> float:
+    """Return the ratio for figures of `day_count` days. Fewer days hide each other less."""
+    return float(total_ratio * min(day_count / FULL_DAY_COUNT, 1.0) ** DAY_EXPONENT)
 
 
 def count_days(times_s: Times, example_count: float = math.inf) -> int:

@@ -16,7 +16,7 @@ from blake3 import blake3
 from msgspec import Meta
 
 from joulefed.protocol.fields import Count, Counter, Name
-from joulefed.protocol.training import MAX_HELD_OUT_COUNT, MAX_VALIDATION_LOSS
+from joulefed.protocol.training import MAX_HELD_OUT_COUNT, DeclaredLoss
 
 MODEL_PROTOCOL_VERSION = 4  # Earlier gateways train only model 0.
 MAX_MODEL_COUNT = 16  # Of unretired models.
@@ -30,7 +30,6 @@ ModelId = Count
 ModelName = Annotated[str, Meta(pattern=MODEL_NAME_PATTERN)]
 LabelKind = Annotated[str, Meta(pattern=MODEL_NAME_PATTERN)]
 ModelBits = Annotated[int, Meta(ge=0, lt=2**MAX_MODEL_COUNT)]
-_Loss = Annotated[float, Meta(ge=0, le=MAX_VALIDATION_LOSS)]
 
 
 def get_model_index(model_id: int) -> int:
@@ -93,5 +92,5 @@ class Comparison(msgspec.Struct, frozen=True, array_like=True, gc=False):
     serving_model_id: ModelId
     serving_version: Counter
     label_count: Annotated[int, Meta(ge=1, le=MAX_HELD_OUT_COUNT)]
-    loss: _Loss
-    serving_loss: _Loss
+    loss: DeclaredLoss
+    serving_loss: DeclaredLoss

@@ -16,11 +16,12 @@ METRIC_NAME_PATTERN = r"^[a-z][a-z0-9_]{0,31}\Z"
 MetricName = Annotated[str, Meta(pattern=METRIC_NAME_PATTERN)]
 MetricValue = Annotated[float, Meta(ge=-MAX_QUANTITY, le=MAX_QUANTITY)]
 Metrics = Annotated[dict[MetricName, MetricValue], Meta(max_length=MAX_METRIC_COUNT)]
+DeclaredLoss = Annotated[float, Meta(ge=-MAX_VALIDATION_LOSS, le=MAX_VALIDATION_LOSS)]  # Negative by noise.
 
 
 class VersionLoss(msgspec.Struct, frozen=True, array_like=True, gc=False):
     version: Counter
-    loss: Annotated[float, Meta(ge=0, le=MAX_VALIDATION_LOSS)]  # The mean over the held-out labels.
+    loss: DeclaredLoss  # The mean over the held-out labels.
     metrics: Metrics | None = None  # The trainer's own.
 
 
@@ -30,6 +31,9 @@ class Validation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     label_tag: Counter  # Changes with any of the gateway's labels, held out or not.
     label_count: Annotated[int, Meta(ge=0, le=MAX_HELD_OUT_COUNT)] = 0
     losses: Annotated[tuple[VersionLoss, ...], Meta(max_length=RECENT_VERSION_COUNT + 1)] = ()
+    # Of each loss; 0 for exact ones. Most of the noise is common to all of `losses`.
+    noise_std: Annotated[float, Meta(ge=0, le=MAX_VALIDATION_LOSS)] = 0.0
+    has_budget: bool = False  # Whether the gateway's batches have noise, and much of its budget is left.
 
 
 class ValidationFigures(msgspec.Struct, frozen=True):
@@ -46,10 +50,12 @@ class VersionScore(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     loss: float
     loss_change: float | None = None  # Against the best version until then, on the same labels.
-    is_best: bool  # Whether it replaced that version, which takes a significant gain.
+    is_best: bool  # Whether it replaced that version.
     label_count: int
     farm_count: int
     metrics: dict[str, float] = msgspec.field(default_factory=dict)  # The median over the farms.
+    noise_std: float = 0.0  # That of the farms in `loss`. `loss_change` has less.
+    has_budget: bool = False  # At most of the farms.
 
 
 class TrainingState(msgspec.Struct, frozen=True, kw_only=True):

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from joulefed.coordinator.state import validation
 from joulefed.deployment.findings import Severity
 from joulefed.deployment.fleet_checks import check_training
+from joulefed.protocol.models import Comparison
 from joulefed.protocol.settings import RoundSettings
 from joulefed.protocol.training import (
     MAX_HELD_OUT_COUNT,
@@ -96,6 +97,52 @@ def test_one_farm_with_many_gateways_cannot_reverse_the_result(honest_count, hon
     assert score.loss == pytest.approx(0.6, abs=0.02)
     assert score.is_best == (honest_change < 0)
     assert score.metrics == {"recall": 0.5}
+
+
+def build_noised_figures(losses, has_budget):
+    """Return ten farms whose changes scatter far more than they differ from 0."""
+    gateways = (
+        build_gateway({**losses, max(losses): losses[max(losses)] + error}) for error in (-0.03, 0.03) * 5
+    )
+    return ValidationFigures(
+        tuple((replace(item, noise_std=0.2, has_budget=has_budget),) for item in gateways)
+    )
+
+
+def test_noised_model_takes_any_gain_and_rests_only_once_the_budgets_are_low():
+    state = TrainingState(best_version=1)
+    state = validation.review_training(state, build_noised_figures({1: 0.6, 2: 0.599}, True), SETTINGS, 2)
+    assert state.best_version == 2 and not validation.is_revert_due(state, SETTINGS)
+    assert state.scores[-1].noise_std == pytest.approx(0.2 / 10**0.5)
+
+    figures = build_noised_figures({2: 0.6, 4: 0.601}, True)
+    state = validation.review_training(state, figures, SETTINGS, 4)
+    assert validation.is_revert_due(state, SETTINGS)
+    state = replace(validation.record_revert(state, figures, SETTINGS, 5), last_copy=(5, 2))
+    assert not state.is_resting
+
+    for version in (6, 7):
+        assert not validation.is_revert_due(state, SETTINGS)
+        figures = build_noised_figures({version - 1: 0.6, version: 0.599}, False)
+        state = validation.review_training(state, figures, SETTINGS, version)
+    assert state.best_version == 7 and validation.is_revert_due(state, SETTINGS)
+    assert validation.record_revert(state, figures, SETTINGS, 8).is_resting
+
+
+@pytest.mark.parametrize(("exact_count", "expected_farm_count"), [(9, 19), (10, 10)])
+def test_exact_losses_decide_alone_if_half_of_the_farms_send_them(exact_count, expected_farm_count):
+    farms = (
+        build_figures({1: 0.6, 2: 0.5}, exact_count).farms
+        + build_noised_figures({1: 0.6, 2: 0.6}, True).farms
+    )
+    score = validation.score_version(ValidationFigures(farms), 2, 1)
+    assert score.farm_count == expected_farm_count
+    assert bool(score.noise_std) == score.has_budget == (exact_count < 10)
+
+
+def test_comparison_of_three_farms_has_a_standard_error():
+    farms = [[Comparison(1, 0, 1, 50, loss, 0.6)] for loss in (0.5, 0.6, 0.7)]
+    assert validation.compare_models(farms, "a", "b").standard_error == pytest.approx(0.1 / 3**0.5)
 
 
 def test_rollback_becomes_the_best_version_and_a_pin_outlasts_better_ones():

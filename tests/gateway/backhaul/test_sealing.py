@@ -27,7 +27,7 @@ from joulefed.protocol.messages import ModelTerms
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.protocol.settings import ModelLayout, ModelSettings, RoundSettings
 from joulefed.protocol.tensors import Tensor, TensorKind
-from tests.support.sealing import create_parts, create_sealer, needs_accountant
+from tests.support.sealing import create_parts, create_sealer, create_zero_bytes, needs_accountant
 
 MODEL = ModelSettings(trainer="custom:Trainer", parameter_count=2**15)
 TABLE = get_table(MODEL.layout)
@@ -53,11 +53,6 @@ def create_update(table, value=0.01, weight=32.0, blocks=None):
 def seal_update(sealer, update, table=SMALL_TABLE, round_id=1, day_count=32):
     terms = SealTerms(round_id, 0, 32, 10.0, table, ModelTerms())
     return sealer.seal_batch(create_parts([update], day_count), terms)
-
-
-def create_zero_bytes(count):
-    """Return bytes for which `draw_normals` yields zeros."""
-    return b"\xff" * count
 
 
 @pytest.fixture
@@ -129,6 +124,17 @@ def test_restarts_with_an_unwritable_ledger_do_not_repeat_the_budget(tmp_path, m
         sealer = create_sealer(tmp_path)
         ratios += [measure_ratio(sealer, round_id=first_round_id + index) for index in range(96)]
     assert 0 < np.linalg.norm(ratios) <= DEFAULT_SIGNAL_RATIO
+
+
+def test_noise_shrinks_with_the_balance_to_a_floor(tmp_path):
+    sealer = create_sealer(tmp_path)
+    stds = []
+    budget_flags = []
+    for _ in range(50):
+        stds.append(seal_update(sealer, create_update(SMALL_TABLE)).noise_std)
+        budget_flags.append(sealer.store.has_batch_budget())
+    assert stds[0] == stds[10] > stds[11] > stds[30] > stds[31] == stds[49] == pytest.approx(stds[0] / 3.5)
+    assert budget_flags.index(False) == 31
 
 
 def test_fewer_days_get_less_signal(tmp_path, measure_ratio):
@@ -231,9 +237,7 @@ def test_unwritable_ledger_stops_only_a_formal_budget(tmp_path):
         seal_update(create_sealer(tmp_path, update_epsilon=8.0), create_update(SMALL_TABLE))
 
 
-def test_formal_budget_needs_a_custom_model_and_the_accountant(tmp_path, monkeypatch):
-    with pytest.raises(ValueError, match="only to a custom"):
-        create_sealer(tmp_path, update_epsilon=8.0, model=ModelSettings())
+def test_formal_budget_needs_the_accountant(monkeypatch):
     monkeypatch.setitem(sys.modules, "opendp.prelude", None)
     with pytest.raises(InputError, match=r"joulefed\[accountant\]"):
         compute_max_rho(3.5, 1e-6)

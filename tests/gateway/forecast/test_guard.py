@@ -53,6 +53,20 @@ def test_rollback_is_followed_although_it_is_worse_and_later_versions_are_compar
     assert served_versions == [2, 3, 3]
 
 
+@pytest.mark.parametrize(
+    ("logit", "rollback_version", "expected_version"), [(-1.39, 0, 2), (12.0, 0, 1), (12.0, 2, 2)]
+)
+def test_selection_by_noised_losses_is_checked_unless_it_is_a_rollback(
+    logit, rollback_version, expected_version
+):
+    evidence = [create_evidence()]
+    _, versions = choose_version(TRAINER, evidence, None, create_model(1, -1.4))
+    selection = Selection(2, rollback_version, create_model(2, logit), is_checked=True)
+    fitted, _ = choose_version(TRAINER, evidence, versions, create_model(3, -1.4), selection)
+    assert fitted.model.version == expected_version
+    assert selection.explains_version(expected_version) == (expected_version == 2)
+
+
 def test_selected_version_is_served_unless_a_later_one_has_been():
     selection = Selection(2, model=create_model(2, 12.0))
     for shown_version, expected_version in ((1, 2), (3, 3)):

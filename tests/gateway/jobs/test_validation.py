@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.gateway import daemon
+from joulefed.gateway.jobs.score_noise import CHANGE_NOISE_STD, CHANGE_RATIO_FACTOR
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.learning.held_out import compute_validation_losses, find_held_out_rows
 from joulefed.learning.labels import randomize_labels
@@ -18,7 +19,7 @@ from joulefed.sensor.requests import send_request
 from tests.support.drifting_trainer import DRIFTING_MODEL
 from tests.support.gateway_farm import LABEL_KEY, MODEL, START_S, create_readings
 from tests.support.guide_shell import REPOSITORY
-from tests.support.sealing import needs_accountant
+from tests.support.sealing import create_zero_bytes, needs_accountant
 from tests.support.waiting import wait_until
 
 CUSTOM_MODEL = replace(MODEL, trainer=DRIFTING_MODEL.trainer)
@@ -85,10 +86,14 @@ async def test_noise_of_a_loss_is_drawn_once(farm):
     exact = compute_validation_losses(
         {version: np.full(len(labels), version / 1024) for version in (1, 2)}, labels, (0, 1)
     )
+    farm.coordinator.models = (ModelTerms(best_version=1),)
     await score_version(farm, 1)
     losses = await score_version(farm, 2)
-    assert [losses[1], losses[2]] != pytest.approx([exact[1], exact[2]], rel=1e-4)
-    assert (await score_version(farm, 3)).items() >= losses.items()
+    assert losses[2] - losses[1] != pytest.approx(exact[2] - exact[1], abs=2e-6)
+    later = await score_version(farm, 3)
+    assert later[2] - later[1] == pytest.approx(losses[2] - losses[1], abs=2e-4)
+    validation = [item.validation for item in farm.coordinator.list_requests(Declare) if item.validation][-1]
+    assert validation.has_budget and 0.1 < validation.noise_std < 1
 
 
 @pytest.mark.parametrize(("signal_ratio", "has_scores"), [(math.inf, True), (DEFAULT_SIGNAL_RATIO, False)])
@@ -113,18 +118,29 @@ async def test_loss_on_a_new_observation_leaves_only_without_noise(
     assert has_declared_scores() == has_scores
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-validation-losses-reveal-climate.md"
-)
 async def test_losses_of_many_versions_stay_within_the_signal_ratio(farm):
-    await start_gateway(farm)
-    labels = randomize_labels(HISTORY, "plot", LABEL_KEY, 2.0, (0, 1)).values[IS_HELD_OUT]
-    errors = []
-    for version in range(760, 776):
-        exact = compute_validation_losses({version: np.full(len(labels), version / 1024)}, labels, (0, 1))
-        errors.append((await score_version(farm, version))[version] - exact[version])
-    sensitivity = 2.0 / len(labels)  # One day's readings can change its label's loss by label_epsilon.
-    assert math.sqrt(len(errors)) * sensitivity / np.std(errors) <= DEFAULT_SIGNAL_RATIO
+    gateway = await start_gateway(farm)
+    gateway.models.default.validator.series.noise.random_bytes = create_zero_bytes
+    farm.coordinator.models = (ModelTerms(best_version=1),)
+    await score_version(farm, 1)
+    changes = []
+    for version in range(760, 776):  # Each is better by about 1.
+        losses = await score_version(farm, version)
+        changes.append(losses[version] - losses[1])
+    assert max(changes) < 0
+    assert np.linalg.norm(changes) / CHANGE_NOISE_STD <= CHANGE_RATIO_FACTOR * DEFAULT_SIGNAL_RATIO
+
+
+async def test_trainer_cannot_signal_through_the_label_count_or_missing_metrics(farm, monkeypatch):
+    gateway = await start_gateway(farm)
+    predictor = gateway.models.default.validator._predictor
+    monkeypatch.setattr(
+        predictor, "_predict_values", lambda item, _: np.full(len(item.labels.times_s), np.nan)
+    )
+    await score_version(farm, 1)
+    validation = [item.validation for item in farm.coordinator.list_requests(Declare) if item.validation][-1]
+    assert validation.label_count == IS_HELD_OUT.sum()
+    assert any(item.metrics for item in validation.losses)
 
 
 async def test_selection_outlasts_a_restart_without_a_backhaul(farm):

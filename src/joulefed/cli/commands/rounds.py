@@ -75,6 +75,8 @@ def _print_history(whole_rounds: list[RoundSummary]) -> None:
             f"The validation loss is on {scores[0].label_count} held-out labels of {scores[0].farm_count} "
             "farm(s), with its change from the best earlier version. * marks a new best."
         )
+    if any(score.noise_std for score in scores):
+        print("The farms add noise. +- is that of the loss; a metric has several times as much per range.")
 
 
 def _format_score(score: VersionScore | None, metric_names: list[str]) -> list[object]:
@@ -82,7 +84,8 @@ def _format_score(score: VersionScore | None, metric_names: list[str]) -> list[o
         return [None] * (1 + len(metric_names))
     change = "" if score.loss_change is None else f" ({score.loss_change:+.2g})"
     metrics = [f"{score.metrics[name]:.3g}" if name in score.metrics else None for name in metric_names]
-    return [f"{score.loss:.4g}{change}{' *' * score.is_best}", *metrics]
+    error = f" +- {score.noise_std:.1g}" if score.noise_std else ""
+    return [f"{score.loss:.4g}{error}{change}{' *' * score.is_best}", *metrics]
 
 
 def _print_explanation(explanation: RoundExplanation) -> None:

@@ -227,6 +227,7 @@ def sample_training(training: TrainingState) -> list[Sample]:
                 "That loss less the best earlier version's.",
                 score.loss_change or 0.0,
             ),
+            ("validation_loss_noise", "Standard deviation of the noise in that loss.", score.noise_std),
             ("validation_labels", "Held-out labels in that loss.", score.label_count),
             ("trainer_metric", "The trainer's own metrics of that version.", score.metrics),
         ]

@@ -165,9 +165,10 @@ class RoundSummer:
             self._summed_segment_count += 1
         if self._update_sizes is not None:
             for (accepted, _), first_row in zip(items, first_rows, strict=True):
-                self._update_sizes.add_batch(
-                    accepted.model_id, accepted.gateway, first_row, len(accepted.sensors)
-                )
+                if not accepted.batch.noise_std:  # Otherwise its size shows only how much budget is left.
+                    self._update_sizes.add_batch(
+                        accepted.model_id, accepted.gateway, first_row, len(accepted.sensors)
+                    )
 
     def _add_batch(self, accepted: AcceptedBatch, decoder: BatchDecoder | None) -> BlockSums:
         """Return the batch's first block. This may run in a thread."""

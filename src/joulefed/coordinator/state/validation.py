@@ -3,6 +3,9 @@
 A version replaces the best one if the farms' mean loss on the same held-out labels is significantly lower.
 After `rest_after_versions` without that, the best weights are republished. The model then rests, unless
 labels or settings have changed since they became the best.
+
+Noised losses seldom differ significantly, and noised batches cannot overfit. So if most farms add noise, any
+lower mean wins, and the model rests once their budgets are low (journal/score-noise.md).
 """
 
 import math
@@ -48,6 +51,8 @@ class _FarmResult(NamedTuple):
     loss: float
     loss_change: float
     metrics: dict[str, float]
+    noise_std: float
+    has_budget: bool
 
 
 def choose_scoring_modulus(gateway_count: int) -> int:
@@ -112,12 +117,13 @@ def compare_models(farms: Sequence[Sequence[Comparison]], name: str, serving_nam
         changes.append(float(np.average([item.loss - item.serving_loss for item in farm], weights=counts)))
     weights = _limit_weights(label_counts)
     loss, _ = _estimate_mean(losses, weights)
-    loss_change, standard_error = _estimate_mean(changes, weights)
+    loss_change, _ = _estimate_mean(changes, weights)
+    standard_error = _compute_standard_error(np.array(changes), weights)  # Winsorized, three would be equal.
     return ModelComparison(
         name=name,
         serving_name=serving_name,
         version=max(item.version for farm in farms for item in farm),
-        loss=loss,
+        loss=max(loss, 0.0),
         loss_change=loss_change,
         standard_error=standard_error if len(farms) > 1 else None,
         label_count=sum(label_counts),
@@ -172,7 +178,11 @@ def review_training(
 def is_revert_due(state: TrainingState, settings: RoundSettings) -> bool:
     if state.best_version is None or not state.scores or settings.force_rounds:
         return False
-    return state.scores[-1].version - state.best_version >= settings.rest_after_versions
+    score = state.scores[-1]
+    since_version = state.best_version
+    if score.noise_std and not score.has_budget:  # A new best version may be mere noise.
+        since_version = min(since_version, state.last_copy[0] if state.last_copy else 0)
+    return score.version - since_version >= settings.rest_after_versions
 
 
 def record_revert(
@@ -180,7 +190,7 @@ def record_revert(
 ) -> TrainingState:
     """Return `state` once `version` has the weights of the best version."""
     input_digest = _compute_input_digest(figures, settings)
-    is_resting = input_digest == state.input_digest
+    is_resting = input_digest == state.input_digest and not state.scores[-1].has_budget
     return replace(state, best_version=version, is_resting=is_resting, input_digest=input_digest)
 
 
@@ -218,19 +228,25 @@ def score_version(figures: ValidationFigures, version: int, best_version: int | 
     possible_count = len(figures.farms) + figures.unscored_farm_count
     if len(results) <= len(figures.farms) / 2 or len(results) < min(MIN_FARM_COUNT, possible_count):
         return None
+    exact_results = [result for result in results if not result.noise_std]
+    if len(exact_results) >= max(len(results) / 2, min(MIN_FARM_COUNT, len(results))):
+        results = exact_results
     weights = _limit_weights([result.label_count for result in results])
     if weights.sum() < MIN_LABEL_COUNT:
         return None
     loss_change, standard_error = _estimate_mean([result.loss_change for result in results], weights)
-    is_gain = bool(loss_change < -MIN_GAIN_STANDARD_ERRORS * standard_error)
+    noise_std = float(np.median([result.noise_std for result in results])) / math.sqrt(len(results))
+    min_gain = 0.0 if noise_std else MIN_GAIN_STANDARD_ERRORS * standard_error
     return VersionScore(
         version=version,
-        loss=_estimate_mean([result.loss for result in results], weights)[0],
-        is_best=is_gain or version == compared_version,
+        loss=max(_estimate_mean([result.loss for result in results], weights)[0], 0.0),
+        is_best=loss_change < -min_gain or version == compared_version,
         loss_change=None if version == compared_version else loss_change,
         label_count=int(weights.sum()),
         farm_count=len(results),
         metrics=_merge_metrics(results),
+        noise_std=noise_std,
+        has_budget=sum(result.has_budget for result in results) > len(results) / 2,
     )
 
 
@@ -241,9 +257,12 @@ def _limit_weights(label_counts: Sequence[int]) -> Floats:
 def _estimate_mean(values: Sequence[float], weights: Floats) -> tuple[float, float]:
     """Return the weighted mean of the farms' winsorized `values`, and its standard error."""
     clipped = _clip_extremes(values)
-    mean = float(np.average(clipped, weights=weights))
-    squared_deviation = np.square(weights * (clipped - mean)).sum()
-    return mean, math.sqrt(squared_deviation * len(values) / max(len(values) - 1, 1)) / float(weights.sum())
+    return float(np.average(clipped, weights=weights)), _compute_standard_error(clipped, weights)
+
+
+def _compute_standard_error(values: Floats, weights: Floats) -> float:
+    squared_deviation = np.square(weights * (values - np.average(values, weights=weights))).sum()
+    return math.sqrt(squared_deviation * len(values) / max(len(values) - 1, 1)) / float(weights.sum())
 
 
 def _compute_input_digest(figures: ValidationFigures, settings: RoundSettings) -> int:
@@ -282,7 +301,9 @@ def _merge_farm(farm: Sequence[Validation], version: int, compared_version: int)
     if label_count == 0:
         return None
     loss_change = (loss_sum - compared_loss_sum) / label_count
-    return _FarmResult(label_count, loss_sum / label_count, loss_change, metrics)
+    noise_std = max(validation.noise_std for validation in farm)
+    has_budget = all(validation.has_budget for validation in farm)
+    return _FarmResult(label_count, loss_sum / label_count, loss_change, metrics, noise_std, has_budget)
 
 
 def _clip_extremes(values: Sequence[float]) -> Floats:

@@ -36,10 +36,11 @@ export function renderFleetLoss(rounds) {
   );
 }
 
-function describeScore({ version, loss, loss_change, metrics }) {
+function describeScore({ version, loss, loss_change, noise_std, metrics }) {
   const change = loss_change === null ? "" : ` (${loss_change > 0 ? "+" : ""}${loss_change.toPrecision(2)} from the best before it)`;
   const values = Object.entries(metrics).map(([name, value]) => `, ${name} ${value.toPrecision(3)}`);
-  return `version ${version}: ${loss.toPrecision(4)}${change}${values.join("")}`;
+  const error = noise_std ? ` ± ${noise_std.toPrecision(1)}` : "";
+  return `version ${version}: ${loss.toPrecision(4)}${error}${change}${values.join("")}`;
 }
 
 /** Show the scores of the model `selectedName`, or else of the one that was scored last. */

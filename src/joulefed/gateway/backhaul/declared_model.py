@@ -48,7 +48,7 @@ class DeclaredModel:
         self.sendable_results = Results()
         self._request_declaration = request_declaration
         self._schedule_declaration = schedule_declaration
-        self._withholds_results = withholds_results
+        self.withholds_results = withholds_results
         self._label_policy: LabelPolicy | None = None
         self._obstacle: LabelPolicy | None = None
 
@@ -108,7 +108,7 @@ class DeclaredModel:
             self._request_declaration()
 
     def _set_results(self, results: Results) -> None:
-        if self._withholds_results:
+        if self.withholds_results:
             results = Results(validation=results.validation and Validation(results.validation.label_tag))
         if results == self.results:
             return

@@ -5,13 +5,12 @@ import os
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-import structlog
 from msgspec.structs import replace
 
 from joulefed.errors import JoulefedError
 from joulefed.gateway.backhaul.accountant import compute_max_rho, compute_signal_ratio
 from joulefed.gateway.config import GatewayConfig, ModelConfig
-from joulefed.gateway.store.privacy_ledger import PrivacyLedger, load_ledger, save_ledger
+from joulefed.gateway.store.privacy_ledger import LedgerStore
 from joulefed.gateway.store.update_pool import PartialSum
 from joulefed.learning.aggregation import Update, pack_batch, sum_updates
 from joulefed.learning.block_sums import BlockSums, round_batch
@@ -25,15 +24,13 @@ from joulefed.learning.noise import (
     count_days,
 )
 from joulefed.learning.series import Times
-from joulefed.learning.tensors import TensorTable
+from joulefed.learning.tensors import Mask, TensorTable
 from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.messages import Batch, Member, ModelTerms
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.protocol.settings import PrecisionBits
 
 _ROUNDING_MARGIN = 1e-9  # Of the formal budget, so that the sum of the batches' `rho` stays within it.
-
-logger = structlog.get_logger()
 
 
 class BatchWithheldError(JoulefedError):
@@ -61,14 +58,13 @@ class BatchSealer:
         self.adds_noise = config.adds_noise  # To the default model.
         self._default_model = config.default_model
         self._total_ratio = config.update_signal_ratio
-        self._data_directory = config.data_directory
         self._get_unix_time = get_unix_time
         self._max_rho = math.inf  # This gateway's part of the farm's.
         if self.is_formal:
             farm_rho = compute_max_rho(config.update_epsilon, config.update_delta)
             self._max_rho = farm_rho / config.farm_gateway_count
         self._max_batch_rho = self._max_rho * (1 - _ROUNDING_MARGIN) / config.update_batch_count
-        self._ledger = load_ledger(config.data_directory, get_unix_time())
+        self.store = LedgerStore(config.data_directory, get_unix_time)
 
     @property
     def signal_ratio(self) -> float | None:
@@ -79,17 +75,19 @@ class BatchSealer:
     @property
     def spent_fraction(self) -> float:
         """Of the formal budget; 0 without one."""
-        return min(self._ledger.spent_rho / self._max_rho, 1.0) if self.is_formal else 0.0
+        return min(self.store.ledger.spent_rho / self._max_rho, 1.0) if self.is_formal else 0.0
 
     @property
     def is_spent(self) -> bool:
-        return self.is_formal and self._ledger.spent_rho + self._max_batch_rho > self._max_rho
+        return self.is_formal and self.store.ledger.spent_rho + self._max_batch_rho > self._max_rho
 
     def find_obstacle(self, times_s: Times, model: ModelConfig | None = None) -> LabelPolicy | None:
         """Return why no job may train on the observations at `times_s`, if there is a reason."""
+        if not (model or self._default_model).adds_noise:
+            return None
         if self.is_spent:
             return LabelPolicy.BUDGET_SPENT
-        if (model or self._default_model).adds_noise and count_days(times_s) < MIN_DAY_COUNT:
+        if count_days(times_s) < MIN_DAY_COUNT:
             return LabelPolicy.TOO_FEW_DAYS
         return None
 
@@ -121,15 +119,27 @@ class BatchSealer:
     def _add_noise(
         self, block_sums: BlockSums, members: list[WeightedDays], terms: SealTerms, model_name: str
     ) -> tuple[BlockSums, float]:
-        if self.is_spent:
-            raise BatchWithheldError("the farm's update_epsilon is spent")
-        ledger = self._ledger
         table = terms.table
+        with self.store.lock:
+            signal_ratio, is_trained = self._spend_budget(block_sums, members, terms, model_name)
         update_fraction = len(members) / max(terms.model.quorum, 1)
         noise_std = compute_noise_std(table.layout, update_fraction, terms.model.noise_std)
-        unix_time_s = self._get_unix_time()
+        noise_std *= self.store.ledger.budget.noise_fraction
+        total_weight = sum(member.weight for member in members)
+        signal_ratio = min(signal_ratio, terms.clip_norm / noise_std)
+        noised = add_noise(block_sums, total_weight, table, noise_std, signal_ratio, os.urandom, is_trained)
+        return noised, noise_std
+
+    def _spend_budget(
+        self, block_sums: BlockSums, members: list[WeightedDays], terms: SealTerms, model_name: str
+    ) -> tuple[float, Mask | None]:
+        """Return the batch's signal ratio, and which of its values get noise, unless all do."""
+        if self.is_spent:
+            raise BatchWithheldError("the farm's update_epsilon is spent")
+        ledger = self.store.ledger
+        table = terms.table
         signal_ratio, budget = ledger.budget.spend_on_batch(
-            terms.round_id, unix_time_s, members, self._total_ratio
+            terms.round_id, self._get_unix_time(), members, self._total_ratio
         )
         ledger = replace(ledger, budget=budget)
         is_trained = None
@@ -144,23 +154,11 @@ class BatchSealer:
             names |= ledger.trained_tensors.get(model_name, frozenset())
             ledger = replace(ledger, trained_tensors=ledger.trained_tensors | {model_name: names})
             is_trained = table.get_named_mask(block_sums.blocks, names)
-        if not self._save_ledger(ledger):
+        try:  # Without a formal budget, a full disk must not cost a round.
+            is_stored = self.store.save_ledger(ledger, is_required=self.is_formal)
+        except OSError as error:
+            raise BatchWithheldError(f"the privacy ledger cannot be written: {error}") from error
+        if not is_stored:
             # A restart would repeat the stored balance, so spend only what a round refills.
             signal_ratio = min(signal_ratio, self._total_ratio * math.sqrt(REFILL_FRACTION))
-        total_weight = sum(member.weight for member in members)
-        signal_ratio = min(signal_ratio, terms.clip_norm / noise_std)
-        noised = add_noise(block_sums, total_weight, table, noise_std, signal_ratio, os.urandom, is_trained)
-        return noised, noise_std
-
-    def _save_ledger(self, ledger: PrivacyLedger) -> bool:
-        """Return whether `ledger` is stored. Without a formal budget, a full disk must not cost a round."""
-        is_stored = True
-        try:
-            save_ledger(self._data_directory, ledger)
-        except OSError as error:
-            if self.is_formal:
-                raise BatchWithheldError(f"the privacy ledger cannot be written: {error}") from error
-            logger.warning("privacy_ledger_not_stored", error=str(error))
-            is_stored = False
-        self._ledger = ledger
-        return is_stored
+        return signal_ratio, is_trained

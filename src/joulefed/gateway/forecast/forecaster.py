@@ -73,7 +73,7 @@ class ModelForecaster:
             newest_version=max(versions, default=None),
             clock_offset_s=wall_clock.get_offset(),
             version_error=fitted.version_error if fitted else self.served_model.error,
-            is_selected=runner.versions.selection.served_version is not None,
+            is_selected=runner.versions.selection.explains_version(fitted.model.version if fitted else None),
             is_probability=tuple(runner.trainer.observation_range) == (0, 1),
         )
 

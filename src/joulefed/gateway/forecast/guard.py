@@ -1,6 +1,6 @@
-"""The choice of the forecast's version: the cluster's selection, if it has one.
+"""The choice of the forecast's version: the cluster's selection if it has one, and otherwise the newest.
 
-Otherwise it is the newest, unless that is clearly worse on the farm's observations.
+The newest, and a selection by noised losses, must not be clearly worse on the farm's observations.
 """
 
 import math
@@ -47,8 +47,11 @@ def choose_version(
 ) -> tuple[FittedModel, ForecastVersions]:
     """Return the model to serve, which is never older than `previous.served`, and the next state."""
     fit_model = (cache or FitCache()).fit_model
-    if unchecked := _find_unchecked_model(previous, newest, selection):
-        return fit_model(trainer, unchecked, evidence), ForecastVersions(unchecked, unchecked)
+    if selection.served_version is not None:
+        candidates = [model for model in (selection.model, previous.served if previous else None) if model]
+        newest = _align_blocks(max(candidates, key=lambda model: model.version, default=newest), newest)
+    if not _needs_check(previous, newest, selection):
+        return fit_model(trainer, newest, evidence), ForecastVersions(newest, newest)
     assert previous is not None
     if previous.reference.version < selection.rollback_version:
         previous = previous._replace(reference=previous.served)
@@ -87,21 +90,16 @@ def save_versions(data_directory: Path, settings: ModelSettings, versions: Forec
     save_cached_model(data_directory, settings, versions.reference, REFERENCE_FILE_NAME)
 
 
-def _find_unchecked_model(
-    previous: ForecastVersions | None, newest: CachedModel, selection: Selection
-) -> CachedModel | None:
-    """Return the model to serve without a check.
+def _needs_check(previous: ForecastVersions | None, candidate: CachedModel, selection: Selection) -> bool:
+    """The farm's observations include those that the versions were trained on.
 
-    The farm's observations include those that the versions were trained on, so the check favors an
-    overfitted version. It must not override a validation or an operator.
+    So the check favors an overfitted version, unless the farm's batches have noise. It must not override an
+    exact validation or an operator.
     """
-    served = previous.served if previous else None
-    if selection.served_version is not None:
-        models = [model for model in (selection.model, served) if model]
-        return _align_blocks(max(models, key=lambda model: model.version, default=newest), newest)
-    if served is None or served.version == 0 or served.version < selection.rollback_version <= newest.version:
-        return newest
-    return None
+    if previous is None or (selection.served_version is not None and not selection.is_checked):
+        return False
+    served_version = previous.served.version
+    return served_version > 0 and not served_version < selection.rollback_version <= candidate.version
 
 
 def _combine_losses(losses: Losses) -> float:

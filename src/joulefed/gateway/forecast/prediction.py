@@ -119,7 +119,7 @@ class Predictor:
         self._now_s = int(readings_store.wall_clock.get_unix_time())
         previous = load_versions(model.directory, self._settings) if may_keep_older else None
         if may_keep_older:
-            self._selection = load_selection(model.directory, self._settings)
+            self._selection = load_selection(model)
         if previous is None and self._selection.is_pending:
             raise JoulefedError(f"the gateway has not yet fetched version {self._selection.served_version}")
         self._fitted, _ = choose_version(trainer, evidence, previous, self._fitted.model, self._selection)
@@ -133,7 +133,7 @@ class Predictor:
             forecast,
             newest_version=max(self._newest_version, model.version),
             version_error=version_error,
-            is_selected=self._selection.served_version is not None,
+            is_selected=self._selection.explains_version(model.version),
         )
 
     def load_labels(self, observations_path: Path, farm_id: str | None) -> LabelFile:

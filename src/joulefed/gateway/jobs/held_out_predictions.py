@@ -15,11 +15,14 @@ from joulefed.gateway.store.placements import list_placements
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.learning.blocks import BLOCK_DTYPE, Blocks, Floats
 from joulefed.learning.history_sample import choose_sample
+from joulefed.learning.noise import count_days
 from joulefed.learning.series import Observations, Readings, encode_rows
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.training import MAX_HELD_OUT_COUNT
 
 MAX_SENSOR_COUNT = 64  # Each costs a call to the trainer per version.
+
+LabelId = tuple[str, int]  # (plot_id, time_s)
 
 logger = structlog.get_logger()
 
@@ -34,6 +37,16 @@ class HeldOutExamples(NamedTuple):
     labels: Observations
 
 
+class HeldOutPredictions(NamedTuple):
+    # Float64 (model count, label count) for each sensor on which no version fails.
+    by_sensor: list[tuple[HeldOutExamples, Floats]]
+    label_ids: set[LabelId]  # Of all that the trainer was asked to predict, so it has no influence on them.
+
+
+def count_label_days(label_ids: set[LabelId]) -> int:
+    return count_days(np.array([time_s for _, time_s in label_ids], np.int64))
+
+
 class HeldOutPredictor:
     def __init__(self, trainer: Trainer, readings: ReadingsStore) -> None:
         self.trainer = trainer
@@ -43,9 +56,10 @@ class HeldOutPredictor:
 
     def predict_labels(
         self, farm: Farm, histories: Mapping[str, Observations], models: Sequence[CachedModel]
-    ) -> list[tuple[HeldOutExamples, Floats]]:
-        """Return float64 (len(models), label count) for each sensor on which no version fails."""
-        return self._predict_examples(self._collect_examples(farm, histories) if models else [], models)
+    ) -> HeldOutPredictions:
+        examples = self._collect_examples(farm, histories) if models else []
+        label_ids = {(item.plot_id, time_s) for item in examples for time_s in item.labels.times_s.tolist()}
+        return HeldOutPredictions(self._predict_examples(examples, models), label_ids)
 
     def _collect_examples(self, farm: Farm, histories: Mapping[str, Observations]) -> list[HeldOutExamples]:
         examples: list[HeldOutExamples] = []

@@ -18,6 +18,7 @@ from joulefed.gateway.jobs.core_pool import CorePool
 from joulefed.gateway.jobs.job_labels import Farm, JobLabels
 from joulefed.gateway.jobs.job_pool import JobPool
 from joulefed.gateway.jobs.job_readings import SensorHealth
+from joulefed.gateway.jobs.score_noise import ScoreNoise, ScoreSeries
 from joulefed.gateway.jobs.validation import Validator
 from joulefed.gateway.store.farm_store import LabelKeyState, SensorRecord, assign_slices
 from joulefed.gateway.store.kept_versions import KeptVersions
@@ -71,7 +72,12 @@ class ModelRunner:
             services.hooks,
             services.cores,
         )
-        self._validator = Validator(trainer, self.labels, services.readings, view, self.versions, declared)
+        series = None
+        if self.config.adds_noise:
+            series = ScoreSeries(ScoreNoise(services.delivery.sealer.store, config.update_signal_ratio))
+        self.validator = Validator(
+            trainer, self.labels, services.readings, view, self.versions, declared, series
+        )
         self._services = services
         self._all_blocks = self.config.encode_all_blocks()
         declared.on_key_answer = self._record_key_answer
@@ -107,7 +113,7 @@ class ModelRunner:
             tasks.create_task(self.cache.fetch_versions())
             tasks.create_task(self.versions.follow_terms())
             if self.config.settings.is_validated:
-                tasks.create_task(self._validator.report_validations())
+                tasks.create_task(self.validator.report_validations())
             tasks.create_task(self.jobs.run_jobs())
 
     def _record_key_answer(self, state: LabelKeyState) -> None:

@@ -2,7 +2,6 @@
 
 import asyncio
 from contextlib import suppress
-from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -14,9 +13,9 @@ from joulefed.client.gateway import RequestRejectedError
 from joulefed.client.versions import CachedModel, VersionFetcher
 from joulefed.clock import Clock
 from joulefed.gateway.backhaul.round_tracker import ModelView
+from joulefed.gateway.config import ModelConfig
 from joulefed.gateway.store.model_cache import ModelCache, load_cached_model, save_cached_model
 from joulefed.protocol.messages import FetchModel, ModelTerms, Reply
-from joulefed.protocol.settings import ModelSettings
 from joulefed.protocol.training import RECENT_VERSION_COUNT
 from joulefed.runtime.fsync import replace_file
 from joulefed.runtime.state_files import read_state_file
@@ -33,6 +32,14 @@ class Selection(NamedTuple):
     served_version: int | None = None  # None if the gateway chooses.
     rollback_version: int = 0
     model: CachedModel | None = None  # `served_version`, or an earlier selection until that has been fetched.
+    # Whether the farm adds noise. The fleet's choice is then uncertain, so the forecast checks it.
+    is_checked: bool = False
+
+    def explains_version(self, forecast_version: int | None) -> bool:
+        """Return whether the cluster's decision is why the forecast has no newer version."""
+        if self.is_checked and self.model is not None and forecast_version is not None:
+            return forecast_version >= self.model.version
+        return self.served_version is not None
 
     @property
     def is_pending(self) -> bool:
@@ -44,12 +51,12 @@ class _SelectionFile(msgspec.Struct, frozen=True):
     rollback_version: int = 0
 
 
-def load_selection(data_directory: Path, settings: ModelSettings) -> Selection:
-    stored = read_state_file(data_directory / SELECTION_FILE_NAME, _SelectionFile) or _SelectionFile()
+def load_selection(config: ModelConfig) -> Selection:
+    stored = read_state_file(config.directory / SELECTION_FILE_NAME, _SelectionFile) or _SelectionFile()
     model = None
     if stored.served_version is not None:
-        model = load_cached_model(data_directory, settings, SELECTED_FILE_NAME)
-    return Selection(stored.served_version, stored.rollback_version, model)
+        model = load_cached_model(config.directory, config.settings, SELECTED_FILE_NAME)
+    return Selection(stored.served_version, stored.rollback_version, model, config.adds_noise)
 
 
 class KeptVersions:
@@ -58,7 +65,7 @@ class KeptVersions:
     def __init__(self, view: ModelView, clock: Clock, cache: ModelCache) -> None:
         data_directory = view.config.directory
         settings = view.config.settings
-        self.selection = load_selection(data_directory, settings)
+        self.selection = load_selection(view.config)
         self.models = {model.version: model for model in (self.selection.model, cache.model) if model}
         self._data_directory = data_directory
         self._settings = settings
@@ -121,7 +128,7 @@ class KeptVersions:
         has_new_model = model is not previous.model
         if not has_new_model and previous[:2] == (served_version, rollback_version):
             return
-        self.selection = Selection(served_version, rollback_version, model)
+        self.selection = Selection(served_version, rollback_version, model, previous.is_checked)
         content = msgspec.json.encode(_SelectionFile(served_version, rollback_version))
         directory = self._data_directory
         try:
