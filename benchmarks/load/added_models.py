@@ -151,8 +151,7 @@ class SeveralModelsGateway(StormGateway):
 
     def record_update(self, sensor: int, now_s: float) -> None:
         if model := self._added.get(self.farm.job_model_ids[sensor]):
-            sensor_id, blocks = self.farm.sensor_ids[sensor], model.held.blocks.tobytes()
-            self._core.record_update(self._round_id, model.terms.version, sensor_id, blocks, model.model_id)
+            self._add_update(sensor, model.terms.version, model.held.blocks, model.layout, model.model_id)
         else:
             super().record_update(sensor, now_s)
 

@@ -20,9 +20,13 @@ from joulefed.config import ClientConfig
 from joulefed.errors import UnavailableError
 from joulefed.gateway.backhaul.round_tracker import BACKHAUL_TIMEOUT_S
 from joulefed.gateway.round.core import RoundCore
-from joulefed.protocol.messages import Batch, CheckIn, CheckIns, Decision, RoundStatus
-from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from joulefed.learning.blocks import Blocks
+from joulefed.protocol.messages import Batch, CheckIn, CheckIns, Decision, RequestUpload, RoundStatus
+from joulefed.protocol.models import DEFAULT_MODEL_ID
+from joulefed.protocol.outcomes import DecisionReason, Mode
 from joulefed.protocol.sensor_timing import increase_retry_delay
+from joulefed.protocol.settings import ModelLayout
+from joulefed.protocol.uploads import estimate_content_size
 from load.backhaul import TIMER_RESOLUTION_S, BackhaulLink, ShapedTransport
 from load.farms import GeneratedFarm
 from load.fleet import FarmGateway
@@ -48,7 +52,8 @@ class StormGateway(FarmGateway):
         self._event_numbers = itertools.count()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at_s = math.inf
-        self._unanswered_batches: dict[asyncio.Task, tuple[Batch, float]] = {}  # With the time of sealing.
+        self._unanswered_batches: dict[asyncio.Task, tuple[Batch, float]] = {}  # With when it was due.
+        self._asked_at_s = math.inf  # The first request for the admission of the waiting updates.
         self._requests: set[asyncio.Task] = set()
         self._fetch: asyncio.Task | None = None
         self._failure: asyncio.Future = asyncio.Future()
@@ -70,6 +75,7 @@ class StormGateway(FarmGateway):
         self._jobs = JobTimeline(self.farm, self, self.slot)
         self._record = RoundRecord()
         self._events.clear()
+        self._asked_at_s = math.inf
         self._take_traffic()
         await self._transport.close_post_connections()
 
@@ -132,8 +138,14 @@ class StormGateway(FarmGateway):
         self._core.record_lost_job(self._round_id, self.farm.sensor_ids[sensor], now_s)
 
     def record_update(self, sensor: int, now_s: float) -> None:
-        status, blocks = self._core.view.status, self.updates.slices[sensor].tobytes()
-        self._core.record_update(status.round_id, status.version, self.farm.sensor_ids[sensor], blocks)
+        self._add_update(sensor, self._core.view.status.version, self.updates.slices[sensor], self.layout)
+
+    def _add_update(
+        self, sensor: int, version: int, blocks: Blocks, layout: ModelLayout, model_id: int = DEFAULT_MODEL_ID
+    ) -> None:
+        size_bytes = estimate_content_size(len(blocks) * layout.block_size, self.precision_bits)
+        sensor_id = self.farm.sensor_ids[sensor]
+        self._core.record_update(self._round_id, version, sensor_id, blocks.tobytes(), model_id, size_bytes)
 
     def get_idle_time(self) -> float:
         return self._core.get_idle_time(time.monotonic())
@@ -209,10 +221,7 @@ class StormGateway(FarmGateway):
             gateway._send_due_requests(time.monotonic())
 
     def _has_round_closed(self, round_id: int) -> bool:
-        status = self._core.view.status
-        return status.round_id > round_id or (
-            status.round_id == round_id and status.phase is not RoundPhase.OPEN
-        )
+        return self._core.view.has_closed(round_id)
 
     def _handle_due_events(self) -> float:
         """Return the current time. A round's close ends its jobs, and no later poll reaches the backhaul."""
@@ -240,7 +249,11 @@ class StormGateway(FarmGateway):
         if core.get_report_time() <= now_s and (report := core.take_report(now_s)):
             self._start_request(self._send_report(core, report, now_s))
         if self._get_seal_time() <= now_s:
-            self._seal_batches(now_s)
+            if request := core.take_upload_request():
+                self._asked_at_s = min(self._asked_at_s, now_s)
+                self._start_request(self._request_upload(core, request))
+            else:
+                self._seal_batches(now_s)
         if self._get_fetch_time() <= now_s:
             hold_s = 0.0 if self._is_outdated() else core.take_fetch_hold(now_s)
             self._fetch = self._start_request(self._fetch_next_version(hold_s))
@@ -256,7 +269,16 @@ class StormGateway(FarmGateway):
             delay_s = self._timer_at_s - time.monotonic() + TIMER_RESOLUTION_S
             self._timer = asyncio.get_running_loop().call_later(delay_s, self._handle_timer)
 
+    async def _request_upload(self, core: RoundCore, request: RequestUpload) -> None:
+        admission = await self.client.send_request(request)
+        now_s = self._handle_due_events()
+        core.record_admission(admission.action, now_s)
+        self._send_due_requests(now_s)
+
     def _seal_batches(self, now_s: float) -> None:
+        """The wait for admission counts as part of a batch's wait."""
+        due_s = min(self._asked_at_s, now_s)
+        self._asked_at_s = math.inf
         for round_id, version, sensor_ids in self._core.take_update_groups(now_s):
             if self._has_round_closed(round_id):  # The daemon does not send them either.
                 self._record.late_update_count += len(sensor_ids)
@@ -264,7 +286,7 @@ class StormGateway(FarmGateway):
             status = replace(self._core.view.status, round_id=round_id, version=version)
             sensors = [self.farm.sensor_indexes[sensor_id] for sensor_id in sensor_ids]
             batch = self._build_batch(status, sensors)
-            self._unanswered_batches[self._start_request(self._send_batch(batch, now_s))] = (batch, now_s)
+            self._unanswered_batches[self._start_request(self._send_batch(batch, due_s))] = (batch, due_s)
 
     def _build_batch(self, status: RoundStatus, sensors: list[int]) -> Batch:
         return self.updates.build_batch(status, sensors, self.precision_bits)

@@ -33,6 +33,7 @@ MAX_QUEUED_RENEWALS = 8
 BACKOFF_RESET_S = 5.0  # A request that was held for this long has not been failing meanwhile.
 LIST_REQUEST_INTERVAL_S = 20.0  # While no replica answers. After a mere failover, it would flood partition 0.
 RECONNECT_DELAY_S = 2.0
+MAX_SEALING_S = 5.0  # From an admission to its batches.
 CONNECT_DEFERRED_ERROR = "the cluster answers, but does not admit this gateway yet"
 HEADER_BYTES = 100  # Of the frame, the TLS record and the packet.
 TLS_RECORD_BYTES = 2**14  # Nothing of a large reply is readable before this much has arrived.
@@ -72,6 +73,7 @@ class GatewayClient(AsyncClosable, StreamObserver):
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at_s = math.inf
         self._gathering_until_s = -math.inf
+        self._admitted_until_s = -math.inf  # The first attempt at a batch then needs no request.
         self._list_request_due_s = math.inf  # Finite from a failure until a replica sends something.
         self._list_urls: set[str] = set()  # Of the streams that only ask for a newer member list.
         self._request_count = 0  # Without a final reply.
@@ -105,15 +107,21 @@ class GatewayClient(AsyncClosable, StreamObserver):
         """Return the final reply, however long that takes, or raise `RequestRejectedError`."""
         self._request_count += 1
         try:
-            return await self._send_until_final(request)
+            reply = await self._send_until_final(request)
         finally:
             self._request_count -= 1
+        is_unsealed = isinstance(request, messages.RequestUpload) and not request.digest
+        if is_unsealed and reply == messages.Admission(UploadAction.SEND):
+            self._admitted_until_s = time.monotonic() + MAX_SEALING_S
+        return reply
 
     async def _send_until_final(self, request: Request) -> Reply:
         started_at_s, attempt = time.monotonic(), request
         backoff = Backoff(BACKOFF_FRACTION, MAX_BACKOFF_S, BACKOFF_RESET_S)
         is_extra_attempt = False
-        while (reply := await self._send_admitted(attempt)) is None or isinstance(reply, Retry):
+        send_attempt = self._send_attempt if started_at_s < self._admitted_until_s else self._send_admitted
+        while (reply := await send_attempt(attempt)) is None or isinstance(reply, Retry):
+            send_attempt = self._send_admitted
             if is_extra_attempt:
                 is_extra_attempt = False
             elif reply is None:

@@ -22,9 +22,9 @@ from joulefed.protocol.messages import Batch, CheckIns, Reply, Request, WatchRou
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.tls import create_client_context
 
-# Twice a dense batch of the default model, which then needs no handshake. A larger one would delay the
-# reports and probes behind it.
-MAX_STREAM_BATCH_BYTES = 2**17
+# A dense batch of the default model at 4 bits. The handshake of a POST request would cost the owner more than
+# such a batch does. A larger one would delay the reports and probes behind it.
+MAX_STREAM_BATCH_BYTES = 2**18
 POST_TIMEOUT_S = 120.0
 
 

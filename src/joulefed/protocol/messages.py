@@ -407,13 +407,16 @@ class Batch(Message, frozen=True):
 
 
 class RequestUpload(Message, frozen=True):
-    """Ask before each attempt at a large batch (protocol/uploads.py). The reply waits for room."""
+    """Ask before each attempt at a large batch (protocol/uploads.py). The reply waits for room.
+
+    Before the first attempt, the batch is not yet sealed: it has no digest, and its size is an estimate.
+    """
 
     round_id: Counter
     size_bytes: PositiveCount
     update_count: Annotated[int, Meta(ge=1, le=MAX_ITEMS_PER_REQUEST)]
-    first_sensor_id: Name
-    digest: Annotated[bytes, Meta(max_length=32)]
+    first_sensor_id: Name | None = None
+    digest: Annotated[bytes, Meta(max_length=32)] = b""
 
 
 class Admission(Message, frozen=True):

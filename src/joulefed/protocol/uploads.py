@@ -23,6 +23,10 @@ def measure_content_size(batch: Batch) -> int:
     return len(batch.blocks) + len(batch.weights) + len(batch.sums) + len(batch.buffers)
 
 
+def estimate_content_size(value_count: int, precision_bits: int) -> int:
+    return value_count * precision_bits // 8
+
+
 def needs_admission(batch: Batch) -> bool:
     return measure_content_size(batch) >= MIN_ADMITTED_BYTES
 

@@ -39,6 +39,7 @@ MAX_CAUTIOUS_INCREASE = 0.25
 # cost, which fewer batches in each would only multiply.
 EFFICIENT_BATCH_COUNT = 256
 MAX_QUEUE_DELAY_S = 0.01  # Above it, the link is congested.
+MAX_TOLERANCE_FACTOR = 10.0  # A window below its maximum tolerates a proportionally longer queue, up to this.
 # A machine that is short of CPU delays a few probes, and a full link delays more than this fraction.
 FULL_LINK_FRACTION = 0.25
 MEASUREMENT_WEIGHT = 0.05  # Of each measurement in that fraction.
@@ -75,6 +76,7 @@ class UploadWindow:
         self._counted: set[Upload] = set()
         self._counted_bytes = 0
         self._next_admission_s = -math.inf
+        self._bytes_per_s = math.inf
         self._is_link_congested = False
         self._overloaded_at_s = -math.inf
         self._congested_fraction = 0.0
@@ -96,6 +98,13 @@ class UploadWindow:
 
     def reset_upload_counts(self) -> None:
         self._upload_counts.clear()
+
+    def end_reservation(self, key: Hashable, size_bytes: int) -> None:
+        """A batch of `size_bytes` has arrived for the admitted request `key`, whose size was an estimate."""
+        upload = self.uploads.get(key)
+        if upload is not None and upload.phase is UploadPhase.ADMITTED:
+            self._next_admission_s += (size_bytes - upload.size_bytes) / self._bytes_per_s
+            self.remove_upload(key)
 
     def record_arrival(self, upload: Upload, now_s: float) -> None:
         """Replace the entry of a batch that has arrived, which need not have been admitted."""
@@ -130,9 +139,12 @@ class UploadWindow:
 
     def record_link_state(self, queue_s: float, now_s: float) -> None:
         """Record the shortest queue of the link since the last call."""
-        is_congested = self._is_link_congested = queue_s > MAX_QUEUE_DELAY_S
-        self._congested_fraction += MEASUREMENT_WEIGHT * (is_congested - self._congested_fraction)
-        timeout_s = CONGESTED_ARRIVAL_TIMEOUT_S if is_congested else SLOW_BACKHAUL_S
+        has_queue = queue_s > MAX_QUEUE_DELAY_S
+        self._congested_fraction += MEASUREMENT_WEIGHT * (has_queue - self._congested_fraction)
+        timeout_s = CONGESTED_ARRIVAL_TIMEOUT_S if has_queue else SLOW_BACKHAUL_S
+        # Partitions share the link, and the round ends with the slowest. So the largest windows shrink first.
+        tolerance_factor = min(self._get_max_window() / self.window_bytes, MAX_TOLERANCE_FACTOR)
+        is_congested = self._is_link_congested = queue_s > tolerance_factor * MAX_QUEUE_DELAY_S
         waiting_bytes = 0
         for upload in list(self.uploads.values()):
             if upload.phase is UploadPhase.WAITING:
@@ -161,13 +173,17 @@ class UploadWindow:
         return math.inf if is_full or not self._waiting else self._next_admission_s
 
     def admit_uploads(self, bytes_per_s: float, now_s: float) -> Iterator[Upload]:
-        self.window_bytes = min(self.window_bytes, MAX_WINDOW_S * bytes_per_s)
+        self._bytes_per_s = bytes_per_s
+        self.window_bytes = min(self.window_bytes, self._get_max_window())
         while self.get_admission_time() <= now_s:
             upload = heapq.heappop(self._waiting)[2]
             self._count_upload(upload, UploadPhase.ADMITTED, now_s)
             start_s = max(self._next_admission_s, now_s - MAX_BURST_S)
             self._next_admission_s = start_s + upload.size_bytes / bytes_per_s
             yield upload
+
+    def _get_max_window(self) -> float:
+        return min(MAX_WINDOW_S * self._bytes_per_s, MAX_WINDOW_BYTES)
 
     def _count_upload(self, upload: Upload, phase: UploadPhase, now_s: float) -> None:
         upload.phase = phase

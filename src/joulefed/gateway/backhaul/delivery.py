@@ -3,6 +3,8 @@
 import asyncio
 import math
 from collections.abc import Callable, Iterable
+from contextlib import suppress
+from typing import cast
 
 import structlog
 
@@ -24,9 +26,18 @@ from joulefed.gateway.store.update_pool import PartialSum, UpdatePool
 from joulefed.learning.aggregation import Update
 from joulefed.learning.series import Times
 from joulefed.protocol.codec import compute_batch_digest
-from joulefed.protocol.messages import Accepted, Expired, ModelTerms, Refusal, Refused
-from joulefed.protocol.outcomes import ErrorCode, RoundPhase
+from joulefed.protocol.messages import (
+    Accepted,
+    Admission,
+    Expired,
+    ModelTerms,
+    Refusal,
+    Refused,
+    RequestUpload,
+)
+from joulefed.protocol.outcomes import ErrorCode, UploadAction
 from joulefed.protocol.sensor_messages import JobState, JobStatus
+from joulefed.protocol.uploads import estimate_content_size
 
 _NO_JOB = JobStatus(0, JobState.UNKNOWN)
 
@@ -106,7 +117,9 @@ class UpdateDelivery:
         if model.is_default and update.delta.nbytes <= MAX_STORED_UPDATE_BYTES:
             stored = StoredUpdate.pack_update(round_id, base_version, sensor_id, update, day_count)
             self._changes.updates.append(stored)
-        self._core.record_update(round_id, base_version, sensor_id, update.blocks.tobytes(), model.model_id)
+        size_bytes = estimate_content_size(update.delta.size, self._rounds.get_precision(round_id))
+        blocks = update.blocks.tobytes()
+        self._core.record_update(round_id, base_version, sensor_id, blocks, model.model_id, size_bytes)
         self._rounds.core_changes.notify_waiters()
 
     async def deliver_batches(self, outbox: Outbox) -> None:
@@ -118,7 +131,17 @@ class UpdateDelivery:
                     self._unanswered[sealed.digest] = sealed
                     tasks.create_task(self._deliver_batch(sealed))
                 await self._rounds.wait_until_due(self._get_commit_time)
-                batches = await self._commit_changes(outbox)
+                now_s = self._clock.get_time()
+                if self._get_seal_time() <= now_s and (request := self._core.take_upload_request()):
+                    tasks.create_task(self._request_upload(request))
+                batches = await self._commit_changes(outbox, now_s)
+
+    async def _request_upload(self, request: RequestUpload) -> None:
+        action = UploadAction.SEND
+        with suppress(RequestRejectedError):  # If the cause applies to a batch, its own request will show it.
+            action = cast(Admission, await self._backhaul.send_request(request)).action
+        self._core.record_admission(action, self._clock.get_time())
+        self._rounds.core_changes.notify_waiters()
 
     def _get_seal_time(self) -> float:
         return self._core.get_seal_time([len(batch.sums) for _, batch in self._unanswered.values()])
@@ -126,8 +149,7 @@ class UpdateDelivery:
     def _get_commit_time(self) -> float:
         return self._get_seal_time() if self._changes == OutboxChanges() else -math.inf
 
-    async def _commit_changes(self, outbox: Outbox) -> list[SealedBatch]:
-        now_s = self._clock.get_time()
+    async def _commit_changes(self, outbox: Outbox, now_s: float) -> list[SealedBatch]:
         if self._get_seal_time() <= now_s:
             groups = list(self._core.take_update_groups(now_s))
             # Before the first `await`, so that no later update joins one of these sums.
@@ -143,9 +165,8 @@ class UpdateDelivery:
         self, round_id: int, base_version: int, sensor_ids: list[str], parts: list[PartialSum]
     ) -> None:
         status = self._rounds.status
-        first_open_round_id = status.round_id + (status.phase is not RoundPhase.OPEN)
         # An earlier run may have sent an update that an old disk lists as unsealed.
-        if self._recovered_round_id < round_id < first_open_round_id:
+        if self._recovered_round_id < round_id and self._core.view.has_closed(round_id):
             for sensor_id in sensor_ids:
                 self.set_job_status(sensor_id, JobStatus(round_id, JobState.LATE))
             return

@@ -19,8 +19,8 @@ A release frees the offer's charge on the battery, so a released offer must neve
 - A sensor that has a job gets no release in that round, whatever is offered to it later.
 
 The caller passes each event to a `record_` method or to `answer_check_in`. At `get_report_time` it sends
-`take_report`, at `get_seal_time` it sums `take_update_groups`, and at `get_fetch_time` it asks for the
-round's version with `take_fetch_hold`. Any event can change those times.
+`take_report`. At `get_seal_time` it sends `take_upload_request`, or else sums `take_update_groups`. At
+`get_fetch_time` it asks for the round's version with `take_fetch_hold`. Any event can change those times.
 """
 
 import math
@@ -58,10 +58,11 @@ from joulefed.protocol.messages import (
     LostJob,
     Offer,
     Release,
+    RequestUpload,
     RoundStatus,
 )
 from joulefed.protocol.models import DEFAULT_MODEL_ID
-from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase, UploadAction
 from joulefed.protocol.sensor_timing import compute_hold_check_interval
 
 IDLE_REPORT_INTERVAL_S = 10.0  # Between rounds. It also keeps the last report out of the way of the fetch.
@@ -121,6 +122,8 @@ class RoundCore:
         self._plan = self._create_plan()
         self._updates = WaitingUpdates()
         self._sealed_at_s = -math.inf
+        self._awaits_admission = False
+        self._is_admitted = False
         self._reserve_j = 0.0
         self._delivered_round_ids: dict[str, int] = {}  # By sensor: of the last job that it was told to run.
         # The events for the next report, as ordered sets.
@@ -292,23 +295,44 @@ class RoundCore:
         sensor_id: str,
         blocks: bytes = b"",
         model_id: int = DEFAULT_MODEL_ID,
+        size_bytes: int = 0,
     ) -> None:
-        """An update of `blocks` awaits a batch. Without `blocks`, as after a refusal, it is due at once."""
-        self._updates.add_update(round_id, base_version, sensor_id, blocks, model_id)
+        """An update of `blocks` awaits a batch, in which it alone would take about `size_bytes`.
+
+        Without `blocks`, as after a refusal, it is due at once.
+        """
+        self._updates.add_update(round_id, base_version, sensor_id, blocks, model_id, size_bytes)
         self._plan.batches.record_result(sensor_id)
         if len(self._updates) == len(self._relay.profiles):  # No other sensor's update can join them.
             self._updates.may_wait = False
 
     def get_seal_time(self, in_flight_bytes: Sequence[int]) -> float:
         """Return when to sum the waiting updates, given the sizes of the unanswered batches."""
-        if not self._updates or not has_free_slot(in_flight_bytes):
+        if not self._updates or self._awaits_admission or not has_free_slot(in_flight_bytes):
             return math.inf
         due_s = self._plan.batches.get_due_time(self._updates.may_wait)
         return max(due_s, self._sealed_at_s + self.view.status.batch_interval_s)
 
+    def take_upload_request(self) -> RequestUpload | None:
+        """Return the request that must precede the sealing, if any. `record_admission` must follow it.
+
+        A large batch is sealed only once the owner has room, so that it gains the updates that end meanwhile.
+        """
+        request = None if self._is_admitted else self._updates.build_upload_request()
+        if request is None or self.view.has_closed(request.round_id):
+            return None
+        self._awaits_admission = True
+        return request
+
+    def record_admission(self, action: UploadAction, now_s: float) -> None:
+        """If a report's reply has extended the hold meanwhile, the gateway asks again at its end."""
+        self._awaits_admission = False
+        self._is_admitted = action is not UploadAction.ASK_AGAIN and self.get_seal_time(()) <= now_s
+
     def take_update_groups(self, now_s: float) -> Iterator[tuple[int, int, list[str]]]:
         """Remove the waiting updates, and return the (round_id, base_version, sensor_ids) of each batch."""
         self._sealed_at_s = now_s
+        self._is_admitted = False
         self._plan.batches.record_batch(now_s, self.view.close_at_s)
         return self._updates.take_groups()
 

@@ -36,6 +36,10 @@ class RoundView:
         """When a round that lacks its quorum closes."""
         return self.opens_at_s + CLOSE_FRACTION * (self.deadline_at_s - self.opens_at_s)
 
+    def has_closed(self, round_id: int) -> bool:
+        """Return whether the coordinator has stated that the round accepts no further update."""
+        return round_id < self.status.round_id + (self.status.phase is not RoundPhase.OPEN)
+
     def is_open(self, round_id: int, now_s: float) -> bool:
         status = self.status
         return status.round_id == round_id and status.phase is RoundPhase.OPEN and now_s < self.deadline_at_s

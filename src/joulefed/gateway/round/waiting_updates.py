@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterator, Sequence
 
-from joulefed.protocol.messages import MAX_ITEMS_PER_REQUEST
+from joulefed.protocol.messages import MAX_ITEMS_PER_REQUEST, RequestUpload
 from joulefed.protocol.uploads import MIN_ADMITTED_BYTES
 
 MAX_BATCHES_IN_FLIGHT = 4
@@ -70,24 +70,35 @@ class WaitingUpdates:
         self.may_wait = True
         self._groups: dict[tuple[int, int, int], list[str]] = {}  # By (round_id, base_version, model_id).
         self._blocks: dict[int, set[int]] = {}  # By model id.
+        self._sizes_bytes: dict[int, int] = {}  # By model id: of its largest update, once that is coded.
 
     def __len__(self) -> int:
         return sum(map(len, self._groups.values()))
 
     def add_update(
-        self, round_id: int, base_version: int, sensor_id: str, blocks: bytes, model_id: int
+        self, round_id: int, base_version: int, sensor_id: str, blocks: bytes, model_id: int, size_bytes: int
     ) -> None:
+        self._sizes_bytes[model_id] = max(self._sizes_bytes.get(model_id, 0), size_bytes)
         self._groups.setdefault((round_id, base_version, model_id), []).append(sensor_id)
         indexes = memoryview(blocks).cast("I")
         model_blocks = self._blocks.setdefault(model_id, set())
         model_blocks.update(indexes)
         self.may_wait &= len(model_blocks) < MAX_HELD_SLICE_COUNT * len(indexes)
 
+    def build_upload_request(self) -> RequestUpload | None:
+        """Return the request for the batches that these updates will form, unless all of them are small."""
+        sizes_bytes = [size for size in self._sizes_bytes.values() if size >= MIN_ADMITTED_BYTES]
+        if not sizes_bytes:
+            return None
+        round_id = max(round_id for round_id, _, _ in self._groups)
+        return RequestUpload(round_id, sum(sizes_bytes), min(len(self), MAX_ITEMS_PER_REQUEST))
+
     def take_groups(self) -> Iterator[tuple[int, int, list[str]]]:
         """Remove all updates, and return the (round_id, base_version, sensor_ids) of each batch."""
         groups = self._groups
         self._groups = {}
         self._blocks = {}
+        self._sizes_bytes = {}
         self.may_wait = True
         return (
             (round_id, base_version, sensor_ids[start : start + MAX_ITEMS_PER_REQUEST])

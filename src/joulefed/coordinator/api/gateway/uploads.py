@@ -52,6 +52,7 @@ class UploadAdmission:
 
     def track_batch(self, sender: Identity, batch: Batch, send_reply: ReplyCallback) -> ReplyCallback:
         """Count `batch` in the window until the returned function sends its reply."""
+        self._window.end_reservation((sender.serial, batch.round_id, None), measure_content_size(batch))
         if self._worker.owner is None or not needs_admission(batch):
             return send_reply
         commit_interval_s = self._worker.owner.commit_interval_s
@@ -118,7 +119,9 @@ class UploadAdmission:
         if (owner := self._worker.owner) is None:
             self._dismiss_request(key, UploadAction.ASK_AGAIN)
             return
-        receipt = find_receipt(owner.partition, sender.farm_id, request.first_sensor_id)
+        receipt = None
+        if request.first_sensor_id is not None:
+            receipt = find_receipt(owner.partition, sender.farm_id, request.first_sensor_id)
         # A closed round stays closed and a receipt stays valid, so no later owner needs the content either.
         if self._has_round_closed(request) or (receipt and receipt.batch_digest == request.digest):
             self._dismiss_request(key, UploadAction.OMIT_CONTENT)
