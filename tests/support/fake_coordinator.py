@@ -10,7 +10,7 @@ from joulefed.gateway.change_signal import ChangeSignal
 from joulefed.learning.validation import find_batch_errors
 from joulefed.protocol import messages
 from joulefed.protocol.codec import compute_batch_digest, decode_request, encode_message
-from joulefed.protocol.outcomes import DecisionReason, Mode, RefusalReason, RoundPhase
+from joulefed.protocol.outcomes import DecisionReason, Mode, RefusalReason, RoundPhase, UploadAction
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from tests.support.messages import build_job_terms
 
@@ -102,6 +102,8 @@ class FakeCoordinator:
                 return messages.RoundChanged(
                     self.status, self.precision_bits, self.models, self.catalog.revision
                 )
+            case messages.RequestUpload():
+                return messages.Admission(UploadAction.SEND)
             case messages.FetchCatalog():
                 return self.catalog
             case messages.FetchPackage():

@@ -389,6 +389,7 @@ class Decisions(Message, frozen=True):
     is_called: bool = False  # The gateway takes part in the next round, whatever its cohort.
     # By sensor id, for those of `queried_sensor_ids` that have a job or an offer in the round.
     job_model_ids: dict[str, int] | None = None
+    report_gap_s: float = 0.0  # The next report of this round follows this one no sooner.
 
 
 class Batch(Message, frozen=True):

@@ -53,6 +53,21 @@ async def test_content_of_a_saved_or_late_batch_is_not_sent_again(cluster, opera
         assert not any(item.sums for item in sent_requests if isinstance(item, Batch))
 
 
+async def test_batch_that_is_sealed_after_its_admission_needs_no_further_request(
+    operator, cluster, sent_requests, monkeypatch
+):
+    monkeypatch.setattr("joulefed.client.gateway.MAX_SEALING_S", 600.0)
+    async with await connect_gateway(cluster) as gateway:
+        batch = await prepare_batch(operator, gateway)
+        request = RequestUpload(batch.round_id, size_bytes=2**16, update_count=1)
+        sent_requests.clear()
+        assert (await gateway.send_request(request)).action is UploadAction.SEND
+        assert isinstance(await gateway.send_request(batch), Accepted)
+        assert sent_requests[sent_requests.index(batch) - 1] == request
+        await wait_for_phase(gateway, RoundPhase.PUBLISHED)
+        assert (await gateway.send_request(request)).action is UploadAction.OMIT_CONTENT
+
+
 async def test_close_of_the_round_answers_the_requests_that_wait(cluster, operator):
     async with await connect_gateway(cluster) as gateway:
         batch = await prepare_batch(operator, gateway)

@@ -2,7 +2,9 @@ import math
 
 import pytest
 
+from joulefed.coordinator.state.upload_backlog import UploadBacklog
 from joulefed.coordinator.state.upload_window import (
+    EFFICIENT_BATCH_COUNT,
     INITIAL_WINDOW_BYTES,
     MAX_ARRIVAL_S,
     MAX_DECREASE,
@@ -69,7 +71,7 @@ def test_window_grows_to_its_limit_with_prompt_commits_and_shrinks_with_late_one
     assert window.window_bytes == pytest.approx((1 - MAX_DECREASE) * MAX_WINDOW_BYTES)
 
 
-@pytest.mark.parametrize(("delayed_count", "is_link_full"), [(0, False), (1, False), (4, True), (10, True)])
+@pytest.mark.parametrize(("delayed_count", "is_link_full"), [(0, False), (4, False), (8, True), (10, True)])
 def test_late_commits_leave_room_for_full_segments_unless_the_link_is_full(delayed_count, is_link_full):
     window = UploadWindow()
     for now_s in range(0, 150, 5):
@@ -80,6 +82,45 @@ def test_late_commits_leave_room_for_full_segments_unless_the_link_is_full(delay
             window.record_link_state(0.02 * (index < delayed_count), now_s + index / 2)
         commit_uploads(window, uploads, now_s, 5.0)
     assert len(uploads) < WINDOW_COUNT / 2 if is_link_full else len(uploads) > 3 * WINDOW_COUNT
+
+
+@pytest.mark.parametrize(("queue_s", "expected_count"), [(0.0, EFFICIENT_BATCH_COUNT), (0.2, 0)])
+def test_full_window_grows_before_any_reply_unless_the_link_has_a_queue(queue_s, expected_count):
+    window = fill_window(1000)
+    for tick in range(6):
+        for upload in list(window.admit_uploads(UNLIMITED, tick / 2)):
+            window.record_arrival(upload, tick / 2)
+        window.record_link_state(queue_s, tick / 2)
+    assert max(window.window_bytes / SIZE_BYTES, WINDOW_COUNT) == max(expected_count, WINDOW_COUNT)
+
+
+def test_short_queue_shrinks_only_the_larger_of_two_windows():
+    windows = fill_window(2000), fill_window(2000)
+    windows[1].window_bytes = MAX_WINDOW_BYTES
+    for window in windows:
+        list(window.admit_uploads(UNLIMITED, 0.0))
+        window.record_link_state(0.03, 0.5)
+    assert windows[0].window_bytes >= INITIAL_WINDOW_BYTES
+    assert windows[1].window_bytes < MAX_WINDOW_BYTES
+
+
+def test_rate_counts_the_real_size_of_a_batch_that_was_sealed_after_its_admission():
+    window = fill_window(2)
+    (upload,) = window.admit_uploads(SIZE_BYTES, 0.0)
+    estimated_s = window.get_admission_time()
+    window.end_reservation(upload.key, SIZE_BYTES // 4)
+    assert window.get_admission_time() == pytest.approx(estimated_s - 0.75)
+    assert window.list_gateways() == [1]
+
+
+def test_gap_between_reports_grows_with_a_backlog_and_ends_with_it():
+    backlog = UploadBacklog()
+    gaps_s = []
+    for now_s in (0.0, 0.5, 1.5, 3.0, 4.0, 5.0, 6.0, 20.0):
+        backlog.record_backlog(now_s)
+        gaps_s.append(backlog.choose_report_gap(now_s))
+        assert backlog.choose_report_gap(now_s + 2) == 0
+    assert gaps_s == [0, 0, 1.5, 3, 4, 5, 5, 0]
 
 
 def test_unused_window_does_not_grow():
@@ -93,13 +134,13 @@ def test_unused_window_does_not_grow():
 def test_slow_uploads_make_room_only_if_the_link_has_no_queue(is_congested, expected_count):
     window = fill_window(1000)
     assert len(list(window.admit_uploads(UNLIMITED, 0.0))) == WINDOW_COUNT
-    window.record_link_state(0.02 * is_congested, 5.0)
+    window.record_link_state(0.2 * is_congested, 5.0)
     assert len(list(window.admit_uploads(UNLIMITED, 5.0))) == expected_count
 
 
 def test_batches_that_were_not_admitted_fill_the_window():
     window = fill_window(1)
-    for key in range(1, WINDOW_COUNT + 1):
+    for key in range(1, EFFICIENT_BATCH_COUNT + 1):
         window.record_arrival(Upload(key, 0, SIZE_BYTES, 1), 0.0)
     window.record_link_state(0.0, 5.0)
     assert window.get_admission_time() == math.inf

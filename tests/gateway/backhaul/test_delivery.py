@@ -2,13 +2,14 @@ from contextlib import closing
 
 import pytest
 
+from joulefed.client.gateway import RequestRejectedError
 from joulefed.gateway.backhaul import delivery
 from joulefed.gateway.round import waiting_updates
 from joulefed.gateway.store import update_pool
 from joulefed.gateway.store.outbox import Outbox
 from joulefed.learning.block_sums import decode_block_sums
-from joulefed.protocol.messages import Batch, CheckIns, LostJob
-from joulefed.protocol.outcomes import Mode, RoundPhase
+from joulefed.protocol.messages import Admission, Batch, CheckIns, LostJob, RequestUpload
+from joulefed.protocol.outcomes import ErrorCode, Mode, RoundPhase, UploadAction
 from joulefed.protocol.sensor_messages import JobState, JobStatus, StatusRequest
 from joulefed.sensor.requests import send_request
 from tests.support.gateway_farm import MODEL, create_update, send_check_in, wait_for_final_state
@@ -83,6 +84,35 @@ async def test_updates_behind_a_large_upload_are_summed_and_not_sent_late(
     farm.coordinator.set_outage()
     assert [await wait_for_final_state(channel) for channel in channels] == [expected_state] * 2
     assert list_members(farm) == expected_members
+
+
+@pytest.mark.parametrize(
+    ("phase", "first_reply", "expected_members"),
+    [
+        (RoundPhase.OPEN, None, ["ab"]),
+        (RoundPhase.OPEN, Admission(UploadAction.ASK_AGAIN), ["ab"]),
+        (RoundPhase.OPEN, RequestRejectedError(ErrorCode.TOO_LARGE, "size_bytes"), ["ab"]),
+        (RoundPhase.CLOSED, Admission(UploadAction.OMIT_CONTENT), []),
+    ],
+)
+async def test_large_batch_gains_the_updates_that_end_before_its_admission(
+    farm, monkeypatch, phase, first_reply, expected_members
+):
+    monkeypatch.setattr(waiting_updates, "MIN_ADMITTED_BYTES", 1)
+    farm.coordinator.set_outage(RequestUpload)
+    farm.coordinator.scripted_replies[RequestUpload] = first_reply
+    gateway = await farm.start_gateway()
+    channels = [await run_job(farm, "a")]
+    await wait_until(lambda: farm.coordinator.list_requests(RequestUpload))
+    channels.append(await run_job(farm, "b"))
+    farm.coordinator.update_status(phase=phase)
+    await wait_until(lambda: gateway._service.rounds.status.phase is phase)
+    farm.coordinator.set_outage()
+    expected_state = JobState.SAVED if expected_members else JobState.LATE
+    assert [await wait_for_final_state(channel) for channel in channels] == [expected_state] * 2
+    assert list_members(farm) == expected_members
+    update_counts = [request.update_count for request in farm.coordinator.list_requests(RequestUpload)]
+    assert update_counts == ([1, 2] if first_reply == Admission(UploadAction.ASK_AGAIN) else [1])
 
 
 async def test_large_update_is_stored_only_in_its_batch_which_survives_a_crash(farm, monkeypatch):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from joulefed.gateway.round.core import RoundCore
 from joulefed.protocol import messages
 from joulefed.protocol.cohorts import compute_farm_position
-from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase, UploadAction
 from tests.gateway.round.test_core import JOB, POLL, TERMS, Driver, create_offers
 
 POSITION = compute_farm_position("farm")
@@ -179,3 +179,27 @@ def test_reply_after_the_hold_does_not_postpone_a_large_batch():
     driver.core.record_update(5, 0, "a", BLOCKS)
     renew_hold(driver, 11.9, hold_s=0.0)
     assert driver.core.get_seal_time([]) == 12.0
+
+
+def test_admission_is_void_if_the_hold_was_extended_meanwhile():
+    driver = start_large_batches("a")
+    core = driver.core
+    core.record_update(5, 0, "a", BLOCKS, size_bytes=2**16)
+    assert core.take_upload_request() == messages.RequestUpload(5, 2**16, 1)
+    assert core.get_seal_time([]) == math.inf
+    renew_hold(driver, 11.0, hold_s=20.0)
+    core.record_admission(UploadAction.SEND, 12.0)
+    assert core.get_seal_time([]) == 27.0
+    assert core.take_upload_request() is not None
+    core.record_admission(UploadAction.SEND, 27.0)
+    assert core.take_upload_request() is None
+
+
+def test_polls_wait_for_the_gap_between_reports_until_the_round_ends():
+    driver = Driver()
+    driver.exchange_report(10.0, 10.0, report_gap_s=4.0)
+    assert driver.check_in(11.0).wait_s > 3.0
+    assert driver.core.get_report_time() == 14.0
+    status = driver.core.view.status
+    driver.core.record_status(replace(status, round_id=6, revision=status.revision + 1), 12.0)
+    assert driver.core.get_report_time() <= 12.0

@@ -100,7 +100,7 @@ class Server:
 
     async def serve_clients(self, worker: Worker) -> None:
         """Answer gateways and operators, and follow revocations and ownership, until cancelled."""
-        service = GatewayService(worker, self._renewals.have_same_key)
+        service = GatewayService(worker, self._renewals.have_same_key, self._pacer.upload_backlog)
         self._membership = worker.cluster_membership
         self._apis = (GatewayApi(service, self._pacer), OperatorApi(worker, self._gateway_generations))
         async with asyncio.TaskGroup() as tasks:

@@ -38,11 +38,12 @@ MAX_CAUTIOUS_INCREASE = 0.25
 # Without a queue on the link, late commits leave room for this many. They may be late because of their fixed
 # cost, which fewer batches in each would only multiply.
 EFFICIENT_BATCH_COUNT = 256
+MAX_GROWTH = 0.4  # Towards that many, per measurement of the link. Replies would take ten seconds to show it.
 MAX_QUEUE_DELAY_S = 0.01  # Above it, the link is congested.
 MAX_TOLERANCE_FACTOR = 10.0  # A window below its maximum tolerates a proportionally longer queue, up to this.
-# A machine that is short of CPU delays a few probes, and a full link delays more than this fraction.
-FULL_LINK_FRACTION = 0.25
-MEASUREMENT_WEIGHT = 0.05  # Of each measurement in that fraction.
+# A machine that is short of CPU delays some probes, and a full link delays more than this fraction.
+FULL_LINK_FRACTION = 0.6
+MEASUREMENT_WEIGHT = 0.1  # Of each measurement in that fraction.
 CONGESTION_FACTOR = 0.97  # Per measurement of the link. A long queue shrinks the window further.
 DANGEROUS_QUEUE_S = 1.0  # Requests to etcd then time out.
 SLOW_BACKHAUL_S = 1.0
@@ -93,6 +94,10 @@ class UploadWindow:
         rank = (self._upload_counts[upload.gateway], upload.size_bytes / upload.update_count)
         heapq.heappush(self._waiting, (rank, next(self._numbers), upload))
 
+    @property
+    def has_backlog(self) -> bool:
+        return any(upload.phase is UploadPhase.WAITING for upload in self.uploads.values())
+
     def list_gateways(self) -> list[int]:
         return [upload.gateway for upload in self.uploads.values()]
 
@@ -127,12 +132,8 @@ class UploadWindow:
         change = min(max(change, -MAX_DECREASE), max_change)
         if change < 0:
             self._overloaded_at_s = now_s
-        min_bytes: float = upload.size_bytes
-        if self._congested_fraction < FULL_LINK_FRACTION:
-            efficient_bytes = min(EFFICIENT_BATCH_COUNT * upload.size_bytes, MAX_WINDOW_BYTES // 2)
-            growth = MAX_INCREASE * (1 - self._congested_fraction / FULL_LINK_FRACTION)
-            growth_bytes = (is_used and not self._is_link_congested) * growth * upload.size_bytes
-            min_bytes = max(min(efficient_bytes, self.window_bytes + growth_bytes), min_bytes)
+        min_bytes = min(self._compute_efficient_window(upload.size_bytes), self.window_bytes)
+        min_bytes = max(min_bytes, upload.size_bytes)
         window_bytes = self.window_bytes + change * upload.size_bytes
         self.window_bytes = min(max(window_bytes, min_bytes), MAX_WINDOW_BYTES)
         self.remove_upload(upload.key)
@@ -156,6 +157,10 @@ class UploadWindow:
         if is_congested and 2 * self._counted_bytes >= self.window_bytes:
             self.window_bytes *= CONGESTION_FACTOR * math.exp(-queue_s / DANGEROUS_QUEUE_S)
             self._overloaded_at_s = now_s
+        elif waiting_bytes and self._counted_bytes >= self.window_bytes:
+            growth = MAX_GROWTH * (1 - self._congested_fraction / FULL_LINK_FRACTION)
+            efficient_bytes = self._compute_efficient_window(self._counted_bytes / len(self._counted))
+            self.window_bytes = max(self.window_bytes, min((1 + growth) * self.window_bytes, efficient_bytes))
         floor_bytes = min(MIN_BACKLOG_FRACTION * waiting_bytes, INITIAL_WINDOW_BYTES)
         self.window_bytes = max(self.window_bytes, floor_bytes)
 
@@ -181,6 +186,11 @@ class UploadWindow:
             start_s = max(self._next_admission_s, now_s - MAX_BURST_S)
             self._next_admission_s = start_s + upload.size_bytes / bytes_per_s
             yield upload
+
+    def _compute_efficient_window(self, size_bytes: float) -> float:
+        if self._congested_fraction >= FULL_LINK_FRACTION:
+            return 0.0
+        return min(EFFICIENT_BATCH_COUNT * size_bytes, MAX_WINDOW_BYTES / 2)
 
     def _get_max_window(self) -> float:
         return min(MAX_WINDOW_S * self._bytes_per_s, MAX_WINDOW_BYTES)

@@ -101,6 +101,7 @@ class _RoundPlan:
     is_on_standby: bool = False
     unaffordable_count: int = 0  # In a row.
     needs_repair: bool = False
+    report_gap_s: float = 0.0
     is_version_requested: bool = False
 
 
@@ -235,7 +236,10 @@ class RoundCore:
         events = self._hand_overs, self._releases, self._lost_jobs, self._undelivered_jobs
         if self._relay.has_deferred_check_ins() or any(events):
             due_s = min(due_s, self._report_at_s)
-        return max(due_s, self._sent_at_s + self.view.status.batch_interval_s)
+        return max(due_s, self._sent_at_s + self._get_report_gap())
+
+    def _get_report_gap(self) -> float:
+        return max(self.view.status.batch_interval_s, self._plan.report_gap_s)
 
     def take_report(self, now_s: float) -> CheckIns | None:
         """Return the report to send, if one is due. `record_reply` or `record_failure` must follow it."""
@@ -407,6 +411,7 @@ class RoundCore:
         origin_s = view.deadline_at_s - reply.status.deadline_after_s
         plan.is_on_standby = False
         plan.batches.gap_s = reply.batch_gap_s
+        plan.report_gap_s = reply.report_gap_s
         if reply.terms or assigned_ids or reply.batch_gap_s:
             plan.batches.record_hold(origin_s, reply.hold_s or 0.0)
         plan.terms, self._report_at_s, self._report_by_s = None, -math.inf, math.inf
@@ -566,7 +571,7 @@ class RoundCore:
     def _predict_send_time(self, due_s: float, now_s: float) -> float:
         """Return the time by which a report leaves that is due at `due_s`."""
         interval_s = self.view.status.batch_interval_s
-        busy_s = max(interval_s, self._relay.latency_s * self._is_report_in_flight)
+        busy_s = max(self._get_report_gap(), self._relay.latency_s * self._is_report_in_flight)
         return max(due_s + interval_s if due_s > now_s else now_s, self._sent_at_s + busy_s)
 
     def _answer_poll(self, exchange: Exchange, poll: CheckIn, now_s: float) -> Decision:

@@ -15,6 +15,7 @@ from typing import NamedTuple
 from weakref import WeakSet
 
 from joulefed.coordinator.api.gateway.link_rate import PROBE_INTERVAL_S, Peer, QueueProbe, RateController
+from joulefed.coordinator.state.upload_backlog import UploadBacklog
 from joulefed.runtime.tasks import gather_or_cancel
 
 MAX_QUEUED_COUNT = 8
@@ -75,6 +76,7 @@ class LinkPacer:
 
     def __init__(self) -> None:
         self.streams: WeakSet[object] = WeakSet()  # Of all gateways.
+        self.upload_backlog = UploadBacklog()
         self._waiting: dict[bool, OrderedDict[str, deque[ModelTransfer]]] = {  # By urgency, then by gateway.
             True: OrderedDict(),
             False: OrderedDict(),

@@ -22,6 +22,7 @@ from joulefed.coordinator.state.batches import find_member_indexes, refuse_batch
 from joulefed.coordinator.state.catalog import build_catalog
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import Registry, decode_registry
+from joulefed.coordinator.state.upload_backlog import UploadBacklog
 from joulefed.coordinator.worker.owner import RELEASED_REPLY
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.queueing import (
@@ -37,6 +38,7 @@ from joulefed.protocol.messages import (
     Catalog,
     CheckIns,
     Connect,
+    Decisions,
     Declare,
     Declared,
     Expired,
@@ -66,7 +68,12 @@ _FAILURE_TYPES = (Retry, Rejected, Refused)
 
 
 class GatewayService:
-    def __init__(self, worker: Worker, have_same_key: Callable[[str, str], bool] = eq) -> None:
+    def __init__(
+        self,
+        worker: Worker,
+        have_same_key: Callable[[str, str], bool] = eq,
+        backlog: UploadBacklog | None = None,
+    ) -> None:
         self._worker = worker
         self._have_same_key = have_same_key  # Compares the serial numbers of two certificates.
         self._tracker = worker.tracker
@@ -79,7 +86,7 @@ class GatewayService:
         self.gap_detector = ClockGapDetector(worker.config, lambda: worker.membership)
         self._waiting_serials: set[str] = set()
         self._watches = RoundWatches(worker.tracker, self._find_denial)
-        self.uploads = UploadAdmission(worker)
+        self.uploads = UploadAdmission(worker, backlog or UploadBacklog())
         self.forwarder = Forwarder(worker, self._route_request)
         self._get_forwarder = cache(partial(Forwarder, worker, self._route_request))  # By other partition.
         worker.on_takeover = self.forwarder.follow_owner
@@ -166,6 +173,8 @@ class GatewayService:
         if isinstance(reply, _FAILURE_TYPES):
             self._worker.metrics.count_failure(reply)
             _log_invalid_update(sender, reply)
+        elif isinstance(reply, Decisions):
+            reply = self.uploads.add_report_gap(reply)
         elif isinstance(reply, Declared):
             reply = msgspec.structs.replace(reply, unix_time_s=time.time())
         send_reply(reply)

@@ -6,12 +6,15 @@ import time
 from collections.abc import Awaitable, Callable, Hashable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from joulefed.coordinator.log.records import ROUND_KEY
 from joulefed.coordinator.state.batches import find_receipt
+from joulefed.coordinator.state.upload_backlog import UploadBacklog
 from joulefed.coordinator.state.upload_window import MAX_QUEUE_DELAY_S, Upload, UploadPhase, UploadWindow
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.protocol.identity import Identity
-from joulefed.protocol.messages import Admission, Batch, Reply, RequestUpload
+from joulefed.protocol.messages import Admission, Batch, Decisions, Reply, RequestUpload
 from joulefed.protocol.outcomes import RoundPhase, UploadAction
 from joulefed.protocol.uploads import LINK_FRACTION, measure_content_size, needs_admission
 from joulefed.runtime.tasks import gather_or_cancel
@@ -34,8 +37,9 @@ class _HeldRequest(NamedTuple):
 class UploadAdmission:
     """Nothing here is stored or confirmed by a swap, since only the batch itself has any effect."""
 
-    def __init__(self, worker: Worker) -> None:
+    def __init__(self, worker: Worker, backlog: UploadBacklog) -> None:
         self._worker = worker
+        self._backlog = backlog
         self._tracker = worker.tracker
         self._window = UploadWindow()
         self._held: dict[Hashable, _HeldRequest] = {}
@@ -69,6 +73,10 @@ class UploadAdmission:
 
         return finish_batch
 
+    def add_report_gap(self, reply: Decisions) -> Decisions:
+        gap_s = self._backlog.choose_report_gap(time.monotonic())
+        return replace(reply, report_gap_s=gap_s) if gap_s else reply
+
     async def run_admission(self, measure_queue_delay: Callable[[], Awaitable[float]]) -> None:
         await gather_or_cancel(
             self._admit_uploads(), self._follow_link(measure_queue_delay), self._follow_round()
@@ -97,6 +105,8 @@ class UploadAdmission:
                     queue_s = min(queue_s, await measure_queue_delay())
                 await asyncio.sleep(now_s + PROBE_INTERVAL_S - time.monotonic())
             self._window.record_link_state(queue_s, now_s)
+            if self._window.has_backlog:
+                self._backlog.record_backlog(now_s)
             if owner := self._worker.owner:
                 owner.partition.planner.pending_gateways = self._window.list_gateways()
             for key, held in list(self._held.items()):
