@@ -202,6 +202,8 @@ def create_group_schedule(seed: int, chosen_kinds: list[str] | None, replica_cou
         replica_overrides={"worker_process_count": 1},
         fleet=FleetShape(sensor_count=240, farm_count=10),
         max_inline_sums_bytes=generator.choice((0, SINGLE_UPDATE_SUMS_BYTES)),
+        retention_s=1500.0 if seed % 5 == 3 else None,
+        device_transports=("tcp",) if seed % 4 == 1 else (),
     )
     triggers = (Trigger.SEGMENT_WRITTEN, Trigger.MODEL_WRITTEN, *_ROUND_TRIGGERS, Trigger.UPLOAD_PEAK)
 

@@ -16,6 +16,7 @@ from tests.faults.test_checker import (
     add_acceptance,
     add_check_in,
     add_exchange,
+    add_idle_sensors,
     create_status,
 )
 from tests.faults.test_offer_rules import OFFER
@@ -72,6 +73,14 @@ BREACHES = [
     ("whole.wrong_model", lambda history: change_job(history, model_id=0)),
     ("whole.job_outside_trial", lambda history: history.model_limits.append(ModelLimit(1, ["other"], 0))),
 ]
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_model_0_may_be_abandoned_beside_idle_sensors_only_at_its_retirement(history, is_retired):
+    add_idle_sensors(history, 1)
+    history.exchanges.append(replace(history.exchanges[-1], sent_at_s=1499.0, received_at_s=1499.1))
+    history.model_limits = [ModelLimit(0, [], 1)] * is_retired
+    assert [item.rule for item in check_history(history)] == ["liveness.abandoned"] * (not is_retired)
 
 
 def test_history_with_two_models_keeps_every_promise(history):

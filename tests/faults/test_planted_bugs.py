@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import multiprocessing
 import random
 import subprocess
@@ -22,13 +23,15 @@ from tests.faults.injection.control import SEVERAL_BATCHES
 from tests.faults.injection.etcd import wait_until_current
 from tests.faults.injection.network import Service
 from tests.faults.kinds import members
-from tests.faults.kinds.disks import leave_majority_with_old_disk
+from tests.faults.kinds.disks import erase_disk, leave_majority_with_old_disk
 from tests.faults.kinds.fault import Fault
 from tests.faults.runner import STAGE_TIMEOUT_S, publish_first_round
 from tests.faults.schedules import QUICK_SETUP, add_dense_batches
 from tests.faults.triggers import wait_for_breakpoint
 from tests.faults.workload import sensor
 from tests.faults.workload.client import ProbingClient
+from tests.faults.workload.fleet import FleetShape
+from tests.faults.workload.model_changes import ModelOperator
 
 
 @contextlib.asynccontextmanager
@@ -132,10 +135,30 @@ async def test_change_of_members_without_copying_is_reported(tmp_path, wait_for_
         await wait_for_violation(fault.harness, "saved.no_majority_after_change")
 
 
+async def test_empty_disk_without_catch_up_is_reported(tmp_path, wait_for_violation):
+    """Each staged batch is on two disks. Every fsync has returned, so only a scan shows the loss."""
+    async with start_with_bug(tmp_path, "skip_catch_up", max_inline_sums_bytes=1) as fault:
+        await erase_disk(dataclasses.replace(fault, duration_s=0.0))
+        await fault.harness.scan_disks()
+        await wait_for_violation(fault.harness, "saved.no_majority_on_disks")
+
+
 def test_every_bug_wraps_a_method_that_exists():
     code = f"from {planted_bugs.__name__} import PLANTED_BUGS\n"
     code += "for plant_bug in PLANTED_BUGS.values(): plant_bug()"
     subprocess.run([sys.executable, "-c", code], cwd=Path(__file__).parents[2], check=True)
+
+
+async def test_share_of_an_added_model_is_checked(tmp_path, wait_for_violation):
+    async def list_outcomes(harness):
+        await ModelOperator(harness, seed=0).start(changes_models=False)
+        while await harness.wait_for_status(RoundPhase.PUBLISHED):
+            await record_outcomes(harness.operator, harness.history)
+
+    fields = {"replica_count": 1, "fleet": FleetShape(is_erratic=False)}
+    async with start_with_bug(tmp_path, "ignore_shares_of_added_models", **fields) as fault:
+        fault.harness.fleet.context.start_task(list_outcomes(fault.harness))
+        await wait_for_violation(fault.harness, "share.jobs_exceeded")
 
 
 async def test_unreplaced_lost_jobs_are_reported(tmp_path, wait_for_violation):

@@ -17,11 +17,21 @@ _INELIGIBLE_REASONS = (DecisionReason.LOW_ENERGY, DecisionReason.NO_CAPACITY, De
 
 
 def check_liveness(evidence: Evidence) -> Iterator[Violation]:
-    """An abandoned round left too few idle, eligible sensors on gateways served in its last third."""
+    """An abandoned round left too few idle, eligible sensors on gateways served in its last third.
+
+    That also holds for model 0 alone, whose priority is the highest, even if the round closes early.
+    """
     history = evidence.history
     window_s = max(history.settings.deadline_s / history.time_scale / 3, _MIN_WINDOW_S)
     for outcome in history.rounds:
-        if outcome.phase != RoundPhase.ABANDONED or not (interval := _find_interval(history, outcome)):
+        has_part = bool(outcome.models and outcome.models[0].phase) and not _is_retired_in(history, outcome)
+        part = outcome.models[0] if has_part else outcome
+        if part.phase != RoundPhase.ABANDONED:
+            continue
+        interval = _find_interval(history, outcome)
+        if interval is None and outcome.phase == RoundPhase.PUBLISHED:
+            interval = _find_early_interval(evidence, outcome.round_id)
+        if interval is None:
             continue
         opened_at_s, closed_at_s = interval
         gateway_ids = find_served_gateways(history, closed_at_s - window_s, closed_at_s)
@@ -31,9 +41,26 @@ def check_liveness(evidence: Evidence) -> Iterator[Violation]:
             and not history.is_excluded(exchange.farm_id, opened_at_s, closed_at_s)
             for check_in, _, exchange in list_eligible_reports(evidence, outcome.round_id)
         )
-        missing_count = outcome.quorum - outcome.update_count
+        missing_count = part.quorum - part.update_count
         if idle_count >= _SENSORS_PER_UPDATE * missing_count + _SPARE_SENSOR_COUNT:
             yield Violation("liveness.abandoned", f"{outcome} left {idle_count} eligible sensors idle")
+
+
+def _is_retired_in(history: History, outcome: RoundOutcome) -> bool:
+    """Whether `outcome` is the last round of model 0 before a retirement, which ends its jobs at once."""
+    due_ids = [item.round_id for item in history.rounds if item.models and item.models[0].phase]
+    return any(
+        outcome.round_id == max((item for item in due_ids if item <= limit.round_id), default=0)
+        for limit in history.model_limits
+        if limit.model_id == 0
+    )
+
+
+def _find_early_interval(evidence: Evidence, round_id: int) -> tuple[float, float] | None:
+    """Return the times of the round's first and last report."""
+    reports = evidence.open_round_reports[round_id].values()
+    times_s = [report.exchange.received_at_s for items in reports for report in items]
+    return (min(times_s), max(times_s)) if times_s else None
 
 
 def find_served_gateways(history: History, start_s: float, end_s: float) -> set[str]:

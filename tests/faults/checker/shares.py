@@ -67,7 +67,13 @@ def check_job_shares(evidence: Evidence) -> Iterator[Violation]:
         other_count = len(others)
         if model_id:
             others = [report for report in others if report.exchange.gateway_id in gateway_farms]
-            other_count = _count_unused_offloads(evidence, round_id, others, end_s)
+            supplies = _count_unused_offloads(evidence, round_id, others, end_s)
+            supplies.update(
+                {key[2]: count for key, count in counts.items() if key[:2] == (round_id, model_id)}
+            )
+            del supplies[farm_id]
+            share = max(int(max(1 / 3, 2 / farm_count) * quorum), 1)
+            other_count = sum(min(count, share) for count in supplies.values())
         if other_count >= (quorum if model_id else outcome.quorum):
             subject = f"{farm_id} has {update_count} updates of model {model_id} in {outcome}"
             yield Violation("share.jobs_exceeded", f"{subject}, beside {other_count} eligible sensors")
@@ -92,21 +98,21 @@ def _find_training_gateways(evidence: Evidence, round_id: int, model_id: int) ->
     }
 
 
-def _count_unused_offloads(evidence: Evidence, round_id: int, reports: list[Report], end_s: float) -> int:
-    """Count the sensors of `reports` that had no job, and for which their gateway had a free slot."""
+def _count_unused_offloads(evidence: Evidence, round_id: int, reports: list[Report], end_s: float) -> Counter:
+    """Count by farm the sensors of `reports` that had no job, and for which their gateway had a free slot."""
     idle_counts = Counter(
-        exchange.gateway_id
+        (exchange.farm_id, exchange.gateway_id)
         for check_in, _, exchange in reports
         if round_id not in evidence.jobs[check_in.sensor_id]
     )
-    count = 0
-    for gateway_id, idle_count in idle_counts.items():
+    counts = Counter()
+    for (farm_id, gateway_id), idle_count in idle_counts.items():
         capacity = min(item.capacity for item in evidence.list_gateway_profiles(gateway_id, round_id, end_s))
         used_count = sum(
             job.decision.mode == Mode.OFFLOAD for job in evidence.list_jobs(gateway_id, round_id)
         )
-        count += max(min(idle_count, capacity - used_count), 0)
-    return count
+        counts[farm_id] += max(min(idle_count, capacity - used_count), 0)
+    return counts
 
 
 def _count_farms_at_last_assignment(evidence: Evidence, round_id: int, farm_id: str) -> int:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 
 from msgspec.structs import replace
 
@@ -14,9 +15,11 @@ from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import UnavailableError
 from joulefed.planner.ledger.batteries import BatteryTable
 from joulefed.planner.ledger.ledger import Ledger
+from joulefed.planner.selection.farm_limits import FarmLimits
 from joulefed.protocol.outcomes import RefusalReason, RoundPhase
 from joulefed.storage.blobs import compute_digest
 from joulefed.storage.refs import BlobKind, BlobRef
+from joulefed.storage.repair import Repairer
 from joulefed.storage.replication import ReplicatedBlobStore
 from joulefed.supervisor.start_gate.etcd_driver import EtcdGateDriver
 from joulefed.supervisor.start_gate.gate import Signal
@@ -108,6 +111,10 @@ def skip_copying_for_new_members() -> None:
     async def copy_for_new_list(original, store):
         pass
 
+    _disable_repair()
+
+
+def _disable_repair() -> None:
     @wrap_method(ReplicatedBlobStore)
     async def run_repair(original, *arguments):
         await asyncio.Event().wait()  # Background repair would hide the bug, because a test has few blobs.
@@ -122,6 +129,28 @@ def publish_without_lost_group() -> None:
                 await collector._read_blob(ref)
                 readable_segments.append(ref)
         return await original(collector, view, readable_segments, farm_count)
+
+
+def abandon_before_deadline() -> None:
+    @wrap_method(SumsCollector)
+    async def collect_until_deadline(original, collector, view, segments, farm_count):
+        with contextlib.suppress(UnavailableError):
+            return await collector.collect_sums(segments, farm_count)
+
+
+def skip_catch_up() -> None:
+    @wrap_method(Repairer)
+    async def _copy_needed_blobs(original, *arguments, **options):
+        pass
+
+    _disable_repair()
+
+
+def ignore_shares_of_added_models() -> None:
+    @wrap_method(FarmLimits)
+    def __init__(original, limits, *arguments):  # noqa: N807
+        original(limits, *arguments)
+        limits._limits[limits._bits != 1] = math.inf
 
 
 def omit_content_in_open_round() -> None:
@@ -145,6 +174,9 @@ PLANTED_BUGS = {
         forget_jobs_of_cells,
         skip_copying_for_new_members,
         publish_without_lost_group,
+        abandon_before_deadline,
+        skip_catch_up,
+        ignore_shares_of_added_models,
         omit_content_in_open_round,
     )
 }
