@@ -94,6 +94,7 @@ Add any other new entry to a list below; `tests/test_docs.py` checks that.
 ### Operator's views
 
 - [The operator's commands on a long history](operator-commands.md)
+- [The operator's commands at 75,000 gateways, and with a group down](large-fleet-commands.md)
 - [Figures for the operator that contradicted each other](operator-figures.md)
 - [Explaining a round, and exporting the fleet](round-explanations.md)
 

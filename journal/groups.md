@@ -103,10 +103,7 @@ Each partition of the voters gets the share of one in a group. Floors are per pa
 
 ### Revocations and paging
 
-Both concern the number of gateways, not of machines. Revoked serials belong in a blob of partition 0 that `control` names, without the expired ones. A commit compares `control`, so the rule stays
-that a worker answers nothing until it has read the blob of its view. That is not built.
-
-`get_fleet` takes a partition, so a page is a partition, and revoking a gateway needs only its own group. The commands still ask for all pages at once.
+Both concern the number of gateways, not of machines, and [have their own entry](large-fleet-commands.md). A page of the fleet is a partition, so revoking a gateway needs only its own group.
 If the supervisors show a group without a majority, the client asks for a partial result, which names the missing partitions. The server does not decide that by itself: a takeover of two seconds would then drop farms from a backup.
 A backup keeps the missing farms' entries from its previous manifest. An audit checks the other logs, and the rounds without the lost group's updates, and exits 1.
 

@@ -1,7 +1,7 @@
 """Checks of one partition's log: budgets, capacities, and the admission of each update."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import takewhile
 
@@ -61,6 +61,8 @@ class LogChecker:
             dict
         )  # The last, by partition.
         self.violations: list[str] = []
+        self._quarantines = [item for item in view.control.exclusions if item.farm_id is not None]
+        self._revoked_serials = set[str]().union(*(item.serials for item in view.control.exclusions))
 
     async def check_partition(self, index: int, round_ids: range) -> int:
         """Replay the partition's rounds in `round_ids`, from the last checkpoint before them.
@@ -167,9 +169,11 @@ class LogChecker:
             causes += self._check_admission(partition, segment)
         return [*causes, *self._check_revocations(partition, segment)]
 
-    def _find_exclusions(self, partition: Partition, segment: StoredSegment) -> Iterator[Exclusion]:
+    def _find_exclusions(
+        self, partition: Partition, segment: StoredSegment, exclusions: Iterable[Exclusion]
+    ) -> Iterator[Exclusion]:
         position = (partition.index, segment.round_id, partition.position.sequence + 1)
-        for item in self._view.control.exclusions:
+        for item in exclusions:
             if item.start.precedes_segment(*position) and not (
                 item.end and item.end.precedes_segment(*position)
             ):
@@ -192,12 +196,17 @@ class LogChecker:
             except BudgetViolationError as error:
                 yield f"budget: {error}"
         farms = ledger.sensors.farm[np.append(plan.assignments["sensor"], plan.offers["sensor"])]
-        for item in self._find_exclusions(partition, segment):
+        for item in self._find_exclusions(partition, segment, self._quarantines):
             if (farm := partition.registry.farms.get(item.farm_id or "")) and farm.index in farms:
                 yield f"quarantine: farm {item.farm_id!r} was assigned a job"
 
     def _check_revocations(self, partition: Partition, segment: StoredSegment) -> Iterator[str]:
-        for item in self._find_exclusions(partition, segment):
+        serials = {accepted.serial for accepted in segment.batches} | {
+            item.serial for item in segment.gateways
+        }
+        if self._revoked_serials.isdisjoint(serials):
+            return
+        for item in self._find_exclusions(partition, segment, self._view.control.exclusions):
             for serial in item.serials.intersection(accepted.serial for accepted in segment.batches):
                 yield f"revocation: updates were accepted from the revoked certificate {serial}"
             for serial in item.serials.intersection(entry.serial for entry in segment.gateways):

@@ -19,6 +19,7 @@ from joulefed.coordinator.api.access import AccessControl
 from joulefed.coordinator.api.gateway.link_pacing import LinkPacer
 from joulefed.coordinator.api.gateway.link_rate import compute_max_rate
 from joulefed.coordinator.api.server import Server
+from joulefed.coordinator.log.control_pages import ControlReader
 from joulefed.coordinator.worker.bootstrap import load_first_snapshot
 from joulefed.coordinator.worker.expiry import poll_floors
 from joulefed.coordinator.worker.heartbeats import HeartbeatSender
@@ -81,8 +82,10 @@ async def run_workers(
         expiry.cancel()
         _report_copied_generation(0)
         snapshot = await load_first_snapshot(config, partitions[0], metadata, blobs[partitions[0]])
+        control_reader = ControlReader(blobs[partitions[0]].read_blob)
+        await retry_until_available(lambda: control_reader.read_control(snapshot))
         polling.cancel()
-        members.tracker = tracker = ViewTracker(metadata, snapshot, config.time_scale)
+        members.tracker = tracker = ViewTracker(metadata, snapshot, config.time_scale, control_reader)
         workers = [Worker(config, partition, tracker, blobs[partition], session) for partition in partitions]
         for worker in workers:
             worker.process_workers.update(zip(partitions, workers, strict=True))

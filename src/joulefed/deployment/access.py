@@ -29,6 +29,13 @@ from joulefed.coordinator.log.records import Control, decode_stored
 from joulefed.coordinator.log.restoration import MIN_SKIPPED_COUNT, advance_number
 from joulefed.deployment.bundles import SPECIFICATION_FILE_NAME, Deployment
 from joulefed.deployment.certificates import Authority
+from joulefed.deployment.revocation_pages import (
+    MAX_UNPAGED_COUNT,
+    list_expired_serials,
+    select_gateway_serials,
+    select_unused_serials,
+    send_paging,
+)
 from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol import endpoints
 from joulefed.protocol.identity import Role, build_restore_statement
@@ -219,10 +226,13 @@ def read_serials_before_restore(authority: Authority, restored_round_id: int) ->
 
 async def _send_unknown_key_farms(authority: Authority, client: OperatorClient, control: Control) -> None:
     key_ids = await read_restored_key_ids(RemoteLog(client).read_blob, control)
-    farm_ids = sorted({item.farm_id for item in authority.list_certificates()} - {"", *key_ids})
+    enrolled_ids = {item.farm_id for item in authority.list_certificates()}
+    farm_ids = sorted(enrolled_ids - {"", *key_ids, *control.unknown_key_farm_ids})
     for start in range(0, len(farm_ids), SERIALS_PER_REQUEST):
         page = Revocation([], unknown_key_farm_ids=tuple(farm_ids[start : start + SERIALS_PER_REQUEST]))
         await client.call_endpoint(endpoints.REVOKE, page)
+        if len(farm_ids) > MAX_UNPAGED_COUNT:
+            await send_paging(authority, client)
 
 
 async def choose_final_round_id(
@@ -246,17 +256,42 @@ async def choose_final_round_id(
 async def _send_revocations(
     authority: Authority, client: OperatorClient, completes_restore: bool = False, min_round_id: int = 0
 ) -> None:
-    revoked = sorted(authority.list_revoked_serials())
-    for start in range(0, max(len(revoked), 1), SERIALS_PER_REQUEST):
+    async def send_serials(serials: list[str], is_last: bool) -> None:
+        await client.call_endpoint(
+            endpoints.REVOKE, Revocation(serials, completes_restore and is_last, min_round_id)
+        )
+        authority.confirm_revocations(serials)
+
+    revoked = authority.list_revoked_serials()
+    if len(revoked) <= MAX_UNPAGED_COUNT:
+        await send_serials(sorted(revoked), True)
+        return
+    control = (await RemoteLog(client).read_view()).control
+    expired = await list_expired_serials(authority, client)
+    omitted = control.revoked_serials if completes_restore else control.revoked_serials | expired
+    unsent = sorted(revoked - omitted | authority.list_pending_serials())
+    gateway_serials = select_gateway_serials(authority, revoked) - control.paged.serials
+    unpaged = gateway_serials & control.revoked_serials
+    for start in range(0, max(len(unsent), 1), SERIALS_PER_REQUEST):
+        if len(unpaged) >= SERIALS_PER_REQUEST:
+            await send_paging(authority, client, unpaged)
+            unpaged = frozenset()
         end = start + SERIALS_PER_REQUEST
-        page = Revocation(revoked[start:end], completes_restore and end >= len(revoked), min_round_id)
-        await client.call_endpoint(endpoints.REVOKE, page)
-        authority.confirm_revocations(page.serials)
+        await send_serials(unsent[start:end], end >= len(unsent))
+        unpaged |= gateway_serials.intersection(unsent[start:end])
+    if len(unpaged) > MAX_UNPAGED_COUNT:
+        with suppress(UnavailableError):  # They are revoked, and the next revocation tries again.
+            forgotten = await select_unused_serials(
+                client, control, expired & (control.paged.serials | unpaged)
+            )
+            await send_paging(authority, client, unpaged, forgotten)
 
 
 def _record_high_water_mark(authority: Authority, mark: HighWaterMark) -> None:
     """Raise the authority's mark, and that of each bundle that may replace a lost machine's."""
     mark |= read_high_water_mark(authority.directory)
+    if len(mark.revoked_serials) > MAX_UNPAGED_COUNT:
+        mark |= HighWaterMark(gateway_serials=select_gateway_serials(authority, mark.revoked_serials))
     bundles = (path.parent for path in authority.directory.parent.glob("replicas/*/replica.toml"))
     for directory in (authority.directory, *bundles):
         raise_high_water_mark(directory, mark)

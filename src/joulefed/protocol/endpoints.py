@@ -66,6 +66,7 @@ ROLLBACK = Endpoint("POST", "/v1/model/rollback", operator.Rollback, operator.Cl
 UNPIN = Endpoint("POST", "/v1/model/unpin", operator.ModelChoice, operator.ClusterStatus)
 PRUNE = Endpoint("POST", "/v1/model/prune", operator.VersionChoice, operator.ClusterStatus)
 REVOKE = Endpoint("POST", "/v1/revocations", operator.Revocation, operator.ClusterStatus)
+PAGE_CONTROL = Endpoint("POST", "/v1/revocations/pages", operator.ControlPaging, operator.Parameters)
 RENEW = Endpoint("POST", "/v1/renewals", operator.Renewals, operator.ClusterStatus)
 GROW = Endpoint("POST", "/v1/partitions", operator.Growth, operator.ClusterStatus)
 OPEN_PORTS = Endpoint("POST", "/v1/partitions/ports", operator.Growth, operator.Parameters)

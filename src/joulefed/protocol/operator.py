@@ -41,6 +41,7 @@ MAX_ROUNDS_PER_PAGE = 1000
 MAX_LISTED_BATTERY_COUNT = 50_000
 MAX_RENEWALS_PER_PAGE = 400
 MAX_REPLACED_SERIALS = 32
+MAX_PAGED_SERIAL_COUNT = 10_000  # Two such lists fit in a request.
 MAX_RECENT_COMMAND_COUNT = 64  # The cluster recognizes the retry of so many.
 ENERGY_BIN_EDGES_J = (0.0, 1.0, 2.0, 3.0, 4.0, 6.0, 8.0, 10.0, 12.0, 15.0, 18.0, 25.0, 100.0, 1000.0)
 
@@ -170,6 +171,17 @@ class Revocation(Parameters, frozen=True):
 
 
 Serial = Annotated[str, Meta(pattern="^[1-9a-f][0-9a-f]{0,39}$")]
+
+
+class ControlPaging(Parameters, frozen=True):
+    """Only the authority knows the roles and the expiries of certificates, so it signs both lists."""
+
+    gateway_serials: Annotated[list[Serial], Meta(max_length=MAX_PAGED_SERIAL_COUNT)]
+    expired_serials: Annotated[list[Serial], Meta(max_length=MAX_PAGED_SERIAL_COUNT)]  # These are forgotten.
+    signature: str = ""  # Of `build_statement`, in hexadecimal.
+
+    def build_statement(self) -> bytes:
+        return b"joulefed paging " + msgspec.json.encode([self.gateway_serials, self.expired_serials])
 
 
 class Renewal(Parameters, frozen=True):

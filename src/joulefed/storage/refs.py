@@ -20,6 +20,7 @@ class BlobKind(StrEnum):
     MODEL = "model"
     RECORD = "record"
     RENEWALS = "renewals"
+    CONTROL = "control"
 
     @classmethod
     def _missing_(cls, value: object) -> "BlobKind | None":

@@ -21,16 +21,21 @@ class HighWaterMark(msgspec.Struct, frozen=True):
     revoked_serials: frozenset[str] = frozenset()
     # Only in the authority's directory, for a new authority: each farm's id and `command_count`.
     quarantines: frozenset[tuple[str, int]] = frozenset()
+    gateway_serials: frozenset[str] = frozenset()  # Those of `revoked_serials` that a restore puts in a page.
 
     def __or__(self, other: "HighWaterMark") -> "HighWaterMark":
         return HighWaterMark(
-            max(self.round_id, other.round_id), self.revoked_serials | other.revoked_serials, self.quarantines
+            max(self.round_id, other.round_id),
+            self.revoked_serials | other.revoked_serials,
+            self.quarantines,
+            self.gateway_serials | other.gateway_serials,
         )
 
 
 class _MarkFile(msgspec.Struct):
     mark: HighWaterMark
-    digest: str
+    digest: str  # Of the fields that release 0.4.0 knows.
+    gateway_digest: str | None = None  # Of `gateway_serials`, if there are any.
 
 
 def read_high_water_mark(directory: Path) -> HighWaterMark:
@@ -69,4 +74,7 @@ def write_high_water_mark(directory: Path, mark: HighWaterMark) -> None:
 
 
 def _build_file(mark: HighWaterMark) -> _MarkFile:
-    return _MarkFile(mark, compute_digest(msgspec.json.encode(mark, order="deterministic")))
+    fields = msgspec.to_builtins(mark, order="deterministic")
+    gateway_serials = fields.pop("gateway_serials")
+    gateway_digest = compute_digest(msgspec.json.encode(gateway_serials)) if gateway_serials else None
+    return _MarkFile(mark, compute_digest(msgspec.json.encode(fields)), gateway_digest)

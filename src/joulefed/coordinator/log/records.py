@@ -182,6 +182,21 @@ class Exclusion(msgspec.Struct, frozen=True, array_like=True):
     end: LogMark | None = None
 
 
+class ControlPage(Stored, frozen=True, kw_only=True, dict=True):
+    """Entries of `Control` that are stored in a blob (see `control_pages`)."""
+
+    exclusions: tuple[Exclusion, ...] = ()  # Of revoked gateways.
+    unknown_key_farm_ids: frozenset[str] = frozenset()
+
+    @cached_property
+    def serials(self) -> frozenset[str]:
+        return frozenset[str]().union(*(item.serials for item in self.exclusions))
+
+    @property
+    def entry_count(self) -> int:
+        return len(self.serials) + len(self.unknown_key_farm_ids)
+
+
 class Control(Stored, frozen=True, kw_only=True, dict=True):
     """The value of `control`, which the operator sets. `model`, `use` and `oldest_version` are model 0's."""
 
@@ -209,6 +224,8 @@ class Control(Stored, frozen=True, kw_only=True, dict=True):
     use: ModelUse = ModelUse()
     added_models: tuple[ModelEntry, ...] = ()
     catalog_revision: int = 0
+    pages: tuple[BlobRef, ...] = ()
+    paged: ControlPage = ControlPage()  # Only in a view: their content, which the fields above include.
 
     @cached_property
     def models(self) -> Mapping[int, ModelEntry]:
@@ -421,8 +438,11 @@ class BackupView(View, frozen=True, kw_only=True):
     authority_digest: str | None = None  # Of the cluster's root certificates. Release 0.3.0 wrote none.
 
 
-def parse_view(snapshot: Snapshot, previous: View | None = None) -> View:
-    """Return the view of `snapshot`. It reuses the values that `previous` has at the same revision."""
+def parse_view(snapshot: Snapshot, previous: View | None = None, control: Control | None = None) -> View:
+    """Return the view of `snapshot`. It reuses the values that `previous` has at the same revision.
+
+    `control` is the snapshot's, from a `ControlReader`. Without it, the view lacks the entries of its pages.
+    """
     revisions = {key: entry.revision for key, entry in snapshot.items()}
     known: dict[str, Any] = {}
     if previous is not None:
@@ -435,7 +455,7 @@ def parse_view(snapshot: Snapshot, previous: View | None = None) -> View:
     def parse_value(key: str, stored_type: type[StoredT]) -> StoredT:
         return known.get(key) or decode_stored(snapshot[key].value, stored_type)
 
-    control = parse_value(CONTROL_KEY, Control)
+    control = control or parse_value(CONTROL_KEY, Control)
     head_keys = map(get_head_key, range(control.partition_count))
     membership = parse_membership(snapshot)
     removed_names = membership.removed_names if membership else ()

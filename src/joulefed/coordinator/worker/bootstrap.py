@@ -7,13 +7,17 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from joulefed.config import ReplicaConfig
+from joulefed.coordinator.log.control_pages import move_to_pages
 from joulefed.coordinator.log.formats import Model, RoundRecord
-from joulefed.coordinator.log.high_water import read_intact_mark
+from joulefed.coordinator.log.high_water import HighWaterMark, read_intact_mark
 from joulefed.coordinator.log.records import (
     CONTROL_KEY,
     ROUND_KEY,
     BackupView,
     Control,
+    ControlPage,
+    Exclusion,
+    LogMark,
     RoundEntry,
     decode_stored,
     encode_stored,
@@ -97,11 +101,22 @@ async def _restore_backup(
     config: ReplicaConfig, blobs: ReplicatedBlobStore, view: BackupView
 ) -> dict[str, bytes]:
     mark = read_intact_mark(config.tls.certificate.parent)
-    serials = view.control.revoked_serials | mark.revoked_serials
-    view = replace(view, control=replace(view.control, revoked_serials=serials))
+    view = replace(view, control=await _restore_revocations(view, mark, blobs))
     values = await store_restored_round(view, blobs, config.time_scale, mark.round_id)
     round_id = decode_stored(values[ROUND_KEY], RoundEntry).round_id
     return values | _build_first_members(config, view.membership, round_id)
+
+
+async def _restore_revocations(view: BackupView, mark: HighWaterMark, blobs: ReplicatedBlobStore) -> Control:
+    """Return the `control` to store. A backup has the content of the pages, but not their blobs."""
+    control = view.control
+    gateway_serials = control.paged.serials | mark.gateway_serials
+    exclusions = control.exclusions
+    if later_serials := mark.gateway_serials.difference(*(item.serials for item in exclusions)):
+        exclusions += (Exclusion(LogMark(view.round.round_id, ()), later_serials),)
+    serials = control.revoked_serials | mark.revoked_serials
+    control = replace(control, revoked_serials=serials, exclusions=exclusions, paged=ControlPage())
+    return await move_to_pages(control, {}, blobs, view.round.round_id, gateway_serials)
 
 
 def _build_first_members(

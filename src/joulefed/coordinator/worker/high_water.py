@@ -36,7 +36,12 @@ class HighWaterWriter:
 
     async def store_mark(self, view: View) -> None:
         round_id = view.round.round_id - view.round.round_id % ROUNDS_PER_WRITE
-        mark = HighWaterMark(max(round_id, view.control.restored_round_id), view.control.revoked_serials)
+        control = view.control
+        mark = HighWaterMark(
+            max(round_id, control.restored_round_id),
+            control.revoked_serials,
+            gateway_serials=control.paged.serials,
+        )
         if mark == self._stored:
             return
         try:

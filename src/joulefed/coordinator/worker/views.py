@@ -19,7 +19,16 @@ from contextlib import aclosing, contextmanager, suppress
 import msgspec
 from msgspec.structs import replace
 
-from joulefed.coordinator.log.records import ROUND_KEY, RoundEntry, View, encode_stored, parse_view
+from joulefed.coordinator.log.control_pages import ControlReader, remove_paged_entries
+from joulefed.coordinator.log.records import (
+    CONTROL_KEY,
+    ROUND_KEY,
+    Control,
+    RoundEntry,
+    View,
+    encode_stored,
+    parse_view,
+)
 from joulefed.coordinator.state.loop_lag import LoopLag
 from joulefed.coordinator.state.takeover import LIVENESS_KEY_PREFIX, Liveness
 from joulefed.coordinator.worker.cluster_clock import LEADER_TIME_KEY, ClusterClock
@@ -46,8 +55,16 @@ class MetadataUnavailableError(UnavailableError):
 class ViewTracker:
     """Every read and swap of the process's partitions goes through this object. Times are monotonic."""
 
-    def __init__(self, store: MetadataStore, snapshot: Snapshot, time_scale: float) -> None:
-        self.view = parse_view(_omit_liveness_records(snapshot))
+    def __init__(
+        self,
+        store: MetadataStore,
+        snapshot: Snapshot,
+        time_scale: float,
+        control_reader: ControlReader | None = None,
+    ) -> None:
+        """If the cluster may have pages, `control_reader` must have read `snapshot` last."""
+        self.control_reader = control_reader or ControlReader()
+        self.view = parse_view(_omit_liveness_records(snapshot), control=self.control_reader.newest)
         self.view_changed = asyncio.Event()  # It is set once and then replaced.
         self.clock = ClusterClock(time_scale)
         self.clock.synchronize_with(self.view.round)
@@ -87,7 +104,7 @@ class ViewTracker:
                         async for changes in watch:
                             self._watched_revision = get_newest_revision(changes)
                             self._watch_timeout.reschedule(None)
-                            self._record_changes(changes)
+                            self._record_changes(changes, await self.control_reader.read_control(changes))
                 finally:
                     self._watch_timeout = None
             await asyncio.sleep(RETRY_INTERVAL_S)
@@ -132,13 +149,14 @@ class ViewTracker:
         """Read the view at once, without waiting to share the read."""
         base, known = self._confirmed, self._snapshot
         with self._track_operation():
-            self._confirm_snapshot(base | await self._store.read_snapshot(get_newest_revision(base)), known)
+            snapshot = base | await self._store.read_snapshot(get_newest_revision(base))
+            self._confirm_snapshot(snapshot, known, await self.control_reader.read_control(snapshot))
 
     async def swap_values(
         self, expected: Mapping[str, int], values: Mapping[str, msgspec.Struct]
     ) -> View | None:
         """Return the view right after the swap, or None if a revision differs from `expected`."""
-        encoded = {key: encode_stored(self._add_timestamps(value)) for key, value in values.items()}
+        encoded = {key: encode_stored(self._prepare_value(value)) for key, value in values.items()}
         return await self._batcher.swap_values(expected, encoded)
 
     async def send_heartbeat(self) -> None:
@@ -149,7 +167,9 @@ class ViewTracker:
         self.owners_needed_at_s = time.monotonic()
         self.heartbeats_needed.set()
 
-    def _add_timestamps(self, value: msgspec.Struct) -> msgspec.Struct:
+    def _prepare_value(self, value: msgspec.Struct) -> msgspec.Struct:
+        if isinstance(value, Control):
+            return remove_paged_entries(value)
         if isinstance(value, RoundEntry):
             return replace(value, written_at_s=self.clock.get_time(), written_unix_s=time.time())
         return value
@@ -168,8 +188,10 @@ class ViewTracker:
         known = self._snapshot
         with self._track_operation():
             result = await self._store.compare_and_swap(expected, values, get_newest_revision(base))
-            self._confirm_snapshot(snapshot := base | result.snapshot, known)
-        return result.succeeded, parse_view(_omit_liveness_records(snapshot), self.view)
+            snapshot = base | result.snapshot
+            control = await self.control_reader.read_control(snapshot)
+            self._confirm_snapshot(snapshot, known, control)
+        return result.succeeded, parse_view(_omit_liveness_records(snapshot), self.view, control)
 
     @contextmanager
     def _track_operation(self) -> Iterator[None]:
@@ -185,7 +207,7 @@ class ViewTracker:
         self.failing_since_s, self._was_slow = math.inf, is_slow
         self.current_at_s = max(self.current_at_s, started_at_s)
 
-    def _confirm_snapshot(self, snapshot: Snapshot, known: Snapshot) -> None:
+    def _confirm_snapshot(self, snapshot: Snapshot, known: Snapshot, control: Control | None) -> None:
         """`known` has the entries of both sources from before the read or swap that returned `snapshot`."""
         revision, timeout = get_newest_revision(snapshot), self._watch_timeout
         self._is_view_corrupt |= any(
@@ -198,17 +220,18 @@ class ViewTracker:
             raise UnavailableError(CORRUPT_VIEW_MESSAGE)
         if revision > get_newest_revision(self._confirmed):
             self._confirmed = snapshot
-            self._record_changes(snapshot)
+            self._record_changes(snapshot, control)
         if revision > self._watched_revision and timeout and timeout.when() is None:
             timeout.reschedule(asyncio.get_running_loop().time() + MAX_WATCH_LAG_S)
 
-    def _record_changes(self, entries: Snapshot) -> None:
-        """Adopt those of `entries` that the other source has not delivered first."""
+    def _record_changes(self, entries: Snapshot, control: Control | None) -> None:
+        """Adopt those of `entries` that the other source has not delivered first. `control` is theirs."""
         known, time_s = self._snapshot, time.monotonic()
         changes = {key: entry for key, entry in entries.items() if entry.revision > get_revision(known, key)}
         self._snapshot = known | changes
         if changed_keys := _omit_liveness_records(changes):
-            self.view = parse_view(_omit_liveness_records(self._snapshot), self.view)
+            new_control = control if CONTROL_KEY in changes else None
+            self.view = parse_view(_omit_liveness_records(self._snapshot), self.view, new_control)
             self.view_changed.set()
             self.view_changed = asyncio.Event()
         for key in changed_keys:

@@ -10,6 +10,7 @@ from joulefed.client.calls import OutdatedCommandError, RevocationsPendingError
 from joulefed.coordinator.api.access import AccessDeniedError, require_unrevoked
 from joulefed.coordinator.api.operator.queries import OWNER_TIMEOUT_S
 from joulefed.coordinator.api.renewals import RenewalPage
+from joulefed.coordinator.log.control_pages import move_to_pages, remove_paged_entries
 from joulefed.coordinator.log.records import (
     COMMANDS_KEY,
     CONTROL_KEY,
@@ -32,10 +33,12 @@ from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.operator import ClusterStatus
 from joulefed.runtime.listeners import start_tcp_server
+from joulefed.runtime.signatures import is_signed_by_authority
 from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.storage.refs import BlobKind
 
 PORT_PROBE_S = 20.0
+MAX_CONTROL_BYTES = 700_000  # Their exclusions double this, and etcd refuses a request of 1.5 MiB.
 
 
 class _ClosingProtocol(asyncio.Protocol):
@@ -116,9 +119,36 @@ class Controls:
                 unknown_key_farm_ids=control.unknown_key_farm_ids.union(revocation.unknown_key_farm_ids),
                 awaits_revocations=control.awaits_revocations and not revocation.is_complete,
             )
+            if (
+                control != current.control
+                and len(encode_stored(remove_paged_entries(control))) > MAX_CONTROL_BYTES
+            ):
+                raise InputError(
+                    f"the revocations would exceed {MAX_CONTROL_BYTES} bytes of metadata: first run "
+                    "`joulefed certificate revoke --cluster DIR`, which moves those of gateways to a blob"
+                )
             return renumbered | {CONTROL_KEY: control}
 
         return await self._add_exclusion(build_values)
+
+    async def page_control(self, paging: operator.ControlPaging) -> operator.Parameters:
+        """Move revoked gateways from the metadata store to a blob, and forget expired ones."""
+        self._require_first_partition("a page")
+        authority_path = self._worker.config.tls.authority
+        if not is_signed_by_authority(authority_path, paging.build_statement(), paging.signature):
+            raise InputError("signature is not the authority's signature of the serial numbers")
+        while True:
+            view = self._get_authorized_view()
+            control = await move_to_pages(
+                start_exclusions(view),
+                await self._tracker.control_reader.read_pages(view.control.pages),
+                self._worker.blobs,
+                view.round.round_id,
+                frozenset(paging.gateway_serials),
+                frozenset(paging.expired_serials),
+            )
+            if await self._tracker.swap_values(view.select_fence(), {CONTROL_KEY: control}):
+                return operator.Parameters()
 
     async def add_renewals(self, page: operator.Renewals) -> ClusterStatus:
         """Send each certificate to every gateway that connects with one of those it replaces."""

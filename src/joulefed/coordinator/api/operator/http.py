@@ -64,6 +64,7 @@ PUBLIC_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.HOLD: Controls.hold_round,
     **MODEL_OPERATIONS,
     endpoints.REVOKE: Controls.revoke_certificates,
+    endpoints.PAGE_CONTROL: Controls.page_control,
     endpoints.RENEW: Controls.add_renewals,
     endpoints.GROW: Controls.grow_partitions,
     endpoints.OPEN_PORTS: Controls.open_new_ports,
