@@ -3,12 +3,14 @@
 import numpy as np
 import pytest
 
+from joulefed.planner.estimates.queues import Queues
+from joulefed.planner.selection.schedule import Schedule
 from joulefed.protocol.outcomes import Mode, PolicyName
 from joulefed.simulation.experiment import replace_quorum
 from joulefed.simulation.single_plan import plan_round
 from joulefed.simulation.world.imported_fleet import ImportedFleet
 from tests.support.planner_fleet import build_reports
-from tests.support.planner_rounds import create_planner, open_round, run_round
+from tests.support.planner_rounds import build_options, create_planner, open_round, run_round
 from tests.support.small_fleets import (
     FULL_J,
     LOW_J,
@@ -139,3 +141,20 @@ def test_offers_leave_the_slots_to_last_resorts_if_the_expected_sensors_are_too_
     open_round(planner, 4, "incremental", round_id=2, opened_at_s=900.0)
     report = build_reports(sensors[:0])._replace(senders=gateways, takes_offers=np.ones(1, bool))
     assert np.count_nonzero(planner.commit_reports(report, 890.0).offers["mode"] == Mode.OFFLOAD) < 3
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_quick_bound_is_positive_and_at_most_the_schedule(seed):
+    random = np.random.default_rng(seed)
+    planner = create_planner(300, capacity=int(random.integers(20, 300)), train_j=random.uniform(1, 12, 300))
+    open_round(planner, 10, "incremental", deadline_s=200.0)
+    goodput_bps = random.lognormal(12, 1, (300, 1))
+    state, options = build_options(planner, build_reports(np.arange(300), goodput_bps))
+    queues = Queues(planner.ledger.gateways, state.job_cpu_s, np.zeros(1))
+
+    exact, bound = (
+        Schedule(state, queues, options, np.ones(300, bool), 0.0, is_exact).job_counts[0]
+        for is_exact in (True, False)
+    )
+
+    assert 0 < bound <= exact

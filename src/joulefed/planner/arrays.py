@@ -16,17 +16,25 @@ def find_group_starts(sorted_keys: Indexes) -> Indexes:
     return np.maximum.accumulate(starts)
 
 
+def sort_keys(keys: Floats | Indexes) -> Indexes:
+    """Return the stable order of the finite `keys`, rounded to 62 bits less those of an index."""
+    # NumPy sorts integers with vector instructions, ten times faster than a stable `argsort`.
+    index_bits = len(keys).bit_length()
+    scale = 2.0 ** (62 - index_bits - int(keys.max(initial=0)).bit_length())
+    order: Indexes = (keys * scale).astype(np.int64)
+    order <<= index_bits
+    order |= np.arange(len(keys))
+    order.sort()
+    order &= 2**index_bits - 1
+    return order
+
+
 def sort_within_groups(groups: Indexes, values: Floats) -> Indexes:
     """Return the order by (group, value, index). Values that differ by rounding alone may count as equal."""
     finite = values[values < np.inf]
     low, high = finite.min(initial=np.inf), finite.max(initial=-np.inf)
     fractions = np.minimum((values - low) / (4 * (high - low)), 0.5) if high > low else (values > low) / 2
-    # NumPy sorts integers with vector instructions, ten times faster than a stable `argsort`.
-    index_bits = len(groups).bit_length()
-    scale = 2.0 ** (62 - index_bits - int(groups.max(initial=0)).bit_length())
-    keys = ((groups + fractions) * scale).astype(np.int64) << index_bits | np.arange(len(groups))
-    order: Indexes = np.sort(keys) & (2**index_bits - 1)
-    return order
+    return sort_keys(groups + fractions)
 
 
 def rank_within_groups(groups: Indexes, values: Floats) -> Indexes:

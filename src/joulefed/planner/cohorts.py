@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from joulefed.planner.ledger.ledger import Ledger
-from joulefed.planner.types import Mask, PartitionForecast, RoundSpec
+from joulefed.planner.types import Indexes, Mask, PartitionForecast, RoundSpec
 from joulefed.protocol.cohorts import find_next_start
 from joulefed.protocol.messages import Cohort
 from joulefed.protocol.outcomes import PolicyName
@@ -27,14 +27,20 @@ JOIN_DELAY_FACTOR = 2.0
 HEARD_ROUND_COUNT = 3  # A gateway that has been silent for so many rounds supplies nothing.
 
 
+def count_declared_sensors(ledger: Ledger, is_counted: Mask) -> Indexes:
+    """Return each farm's sensor count by the gateways in `is_counted`. Each gateway declares all of them."""
+    sensor_counts = np.zeros(ledger.farms.row_count, np.int64)
+    np.maximum.at(sensor_counts, ledger.gateways.farm[is_counted], ledger.gateways.sensor_count[is_counted])
+    return sensor_counts
+
+
 def count_supply(ledger: Ledger) -> tuple[int, int]:
     """Return how many gateways could stand by, and the most offloads that they could run in one round."""
     table = ledger.gateways
     heard_since_s = (ledger.expiries.ends_at_s - ledger.expiries.deadline_s)[-HEARD_ROUND_COUNT]
     is_counted = (table.contact_at_s >= heard_since_s) & ~table.is_disabled & ~np.isnan(table.position)
     farms = table.farm[is_counted]
-    sensor_counts = np.zeros(ledger.farms.row_count, np.int64)  # Each gateway of a farm declares all.
-    np.maximum.at(sensor_counts, farms, table.sensor_count[is_counted])
+    sensor_counts = count_declared_sensors(ledger, is_counted)
     capacities = np.bincount(farms, table.capacity[is_counted], len(sensor_counts))
     return len(farms), int(np.minimum(sensor_counts, capacities).sum())
 

@@ -119,7 +119,7 @@ class Arrivals:
         """
         sensors = (self.table.wake_s < np.inf).nonzero()[0]
         counts = np.bincount(farms[sensors], minlength=farms.max(initial=0) + 1)
-        last_arrival_s = np.zeros(len(counts))
+        last_arrival_s = np.zeros(len(counts), np.float32)  # `at` is 20 times slower with two dtypes.
         np.maximum.at(last_arrival_s, farms[sensors], self.table.wake_s[sensors])
         lacking = np.unique(farms[self.find_missing_sensors()])
         lacking = lacking[counts[lacking] > 0]

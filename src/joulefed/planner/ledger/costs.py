@@ -31,11 +31,13 @@ def compute_upload_bytes(raw_bytes: Floats, missing_bytes: Indexes, is_relay: Ma
     return np.where(is_relay & (missing_bytes > 0), np.minimum(missing_bytes, raw_bytes), raw_bytes)
 
 
-def compute_costs(ledger: "Ledger", balances: "Balances", is_live: Mask) -> Costs:
-    """A gateway for which `is_live` is false counts as out of reach."""
+def compute_costs(
+    ledger: "Ledger", balances: "Balances", is_live: Mask, farms: Indexes | None = None
+) -> Costs:
+    """A gateway for which `is_live` is false counts as out of reach. `farms` defaults to the sensors' own."""
     table, sensors = ledger.sensors, balances.sensors
-    farms, goodput_bps = table.farm[sensors], balances.goodput_bps
-    gateways = ledger.farms.gateways.take(farms, axis=0)
+    goodput_bps = balances.goodput_bps
+    gateways = ledger.farms.gateways.take(table.farm[sensors] if farms is None else farms, axis=0)
     byte_s = 8.0 / np.maximum(goodput_bps, MIN_GOODPUT_BPS)
     tx_power_w, rx_power_w, train_j, raw_bytes, slice_bytes = (
         column[sensors][:, None]

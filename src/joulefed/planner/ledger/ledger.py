@@ -20,6 +20,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from joulefed.planner.arrays import sort_keys
 from joulefed.planner.ledger.batteries import BatteryTable, compute_standing_power
 from joulefed.planner.ledger.charges import EXPIRY_ROUND_COUNT, ROUND_HISTORY_LENGTH, ChargeTable, ExpiryTable
 from joulefed.planner.ledger.costs import compute_upload_bytes
@@ -199,7 +200,7 @@ class Ledger:
     def _sensors_by_farm(self) -> tuple[Indexes, list[int]]:
         """All sensors in the order of their farms, and the offset of each farm's first."""
         ends = np.bincount(self.sensors.farm, minlength=self.farms.row_count).cumsum()
-        return self.sensors.farm.argsort(kind="stable"), [0, *ends.tolist()]
+        return sort_keys(self.sensors.farm), [0, *ends.tolist()]
 
     # Rounds
 

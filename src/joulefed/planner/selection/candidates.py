@@ -5,16 +5,13 @@ from collections.abc import Sequence
 import numpy as np
 
 from joulefed.planner.estimates.progress import Progress
-from joulefed.planner.estimates.round_state import MIN_INTERVAL_S, TIE_BREAK_FRACTION, RoundState
+from joulefed.planner.estimates.round_state import TIE_BREAK_FRACTION, RoundState
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.selection.options import Options
+from joulefed.planner.selection.unknown_sensors import draw_unknown_sensors
 from joulefed.planner.types import Floats, Indexes, PartitionForecast
 
 MIN_PROBABILITY = 0.05  # A sensor that is less likely to check in is left out.
-# A fleet without history has this multiple of the quorum, or of the sensors seen so far if that is more. Too
-# high an estimate is corrected by polls, whereas too low an estimate fills the channels with slow uploads.
-FLEET_PER_QUORUM, FLEET_PER_ARRIVAL = 4.0, 1.3
-MAX_SAMPLES_PER_ARRIVAL = 200
 
 
 class Candidates:
@@ -33,15 +30,19 @@ class Candidates:
         arrived = (is_jobless & has_arrived).nonzero()[0]
         missing = (is_jobless & arrivals.table.is_known & ~has_arrived).nonzero()[0]
         self.arrived_count, self.known_count = len(arrived), len(arrived) + len(missing)
-        copy_count, remaining_s = _estimate_unknown_sensors(state, peers, now_s)
         random = np.random.default_rng(abs(state.salt))
-        copies = np.sort(random.choice(has_arrived.nonzero()[0], copy_count))
+        copies, copy_farms, remaining_s, self.is_complete = draw_unknown_sensors(state, peers, random, now_s)
+        copy_count = len(copies)
         balances = ledger.get_balances(np.concatenate((arrived, missing, copies)), now_s)
         state.predictor.predict_balances(balances, slice(len(arrived), self.known_count), now_s)
         ledger.merge_mqtt_reports(balances)
         if len(blocked := progress.find_blocked_sensors()):
             balances.goodput_bps[np.isin(balances.sensors, blocked)] = 0.0
-        self.options = options = Options(state, balances, now_s)
+        farms = ledger.sensors.farm.take(balances.sensors)
+        farms[self.known_count :] = copy_farms
+        copy_slots = ledger.gateways.slot[relays[copies]]
+        balances.relays[self.known_count :] = ledger.farms.gateways[copy_farms, copy_slots]
+        self.options = options = Options(state, balances, now_s, farms)
         options.priority_scales[self.known_count :] *= 1 + TIE_BREAK_FRACTION * random.random(copy_count)
 
         heard_s = progress.heard_at_s - state.opened_at_s
@@ -76,23 +77,3 @@ def _predict_polls(state: RoundState, sensors: Indexes, heard_at_s: Floats, now_
     # A poll that is overdue is expected to stay away as long again.
     poll_at_s[rows] = earliest_at_s + np.abs(np.maximum(next_s, past_s) - earliest_at_s)
     return poll_at_s
-
-
-def _estimate_unknown_sensors(
-    state: RoundState, peers: Sequence[PartitionForecast], now_s: float
-) -> tuple[int, float]:
-    """Return how many sensors without a report are still to check in, and within what time."""
-    arrivals, elapsed_s, heard_s = state.arrivals, state.get_elapsed_time(now_s), state.get_heard_time(now_s)
-    if not arrivals.arrived_count or arrivals.has_window_ended(heard_s):
-        return 0, 0.0
-    count = int(np.count_nonzero(arrivals.table.is_known & (state.ledger.reports.relay < 0)))
-    # A minority of unknown sensors were absent before, and make up for those that are absent now.
-    if not arrivals.expects_unknown_sensors(heard_s) or 2 * arrivals.unknown_count < arrivals.arrived_count:
-        return count, elapsed_s * count / arrivals.arrived_count
-    is_measured = (sample_s := heard_s - arrivals.first_arrival_s) > MIN_INTERVAL_S
-    counts = [peer.arrived_count * (peer.round_id == state.spec.round_id) for peer in peers]
-    peer_count = sum(count if count or is_measured else arrivals.arrived_count for count in counts)
-    growth = FLEET_PER_QUORUM * state.spec.quorum / (arrivals.arrived_count + peer_count)
-    max_growth = arrivals.window_s / sample_s if is_measured and sample_s < arrivals.window_s else np.inf
-    ratio = min(max(growth, FLEET_PER_ARRIVAL), max_growth, MAX_SAMPLES_PER_ARRIVAL) - 1
-    return count + round(ratio * arrivals.unknown_count), ratio * elapsed_s

@@ -38,9 +38,13 @@ class Options:
     as have the `local_slot_` arrays. The other values of a local job are those at its first choice.
     """
 
-    def __init__(self, state: RoundState, balances: Balances, now_s: float) -> None:
+    def __init__(
+        self, state: RoundState, balances: Balances, now_s: float, farms: Indexes | None = None
+    ) -> None:
+        """`farms` is by row of `balances`. Default: each sensor's own."""
         ledger, table, sensors = state.ledger, state.ledger.gateways, balances.sensors
-        costs = compute_costs(ledger, balances, state.is_live)
+        self.farms = ledger.sensors.farm.take(sensors) if farms is None else farms
+        costs = compute_costs(ledger, balances, state.is_live, self.farms)
         remaining_s = max(state.limit_at_s - max(now_s, state.opened_at_s), 0.0)
         # By slot. Without added models, one column of booleans stands for the bit of model 0.
         due_bits: NDArray[Any] = balances.has_labels.view(np.int8)[:, None]
@@ -51,11 +55,8 @@ class Options:
             self._model_bits = due_bits & state.served_bits
         spendable_j = (balances.budget_j - state.reserve_j)[:, None]
         self.sensors, self.budget_j, self.is_last_resort = sensors, balances.budget_j, balances.is_last_resort
-        self.farms, self.gateways, self.offload_j = (
-            ledger.sensors.farm.take(sensors),
-            costs.gateways,
-            costs.offload_j,
-        )
+        self.gateways = costs.gateways
+        self.offload_j = costs.offload_j
         self.offload_bytes, self.train_s = costs.offload_bytes, ledger.sensors.train_s.take(sensors)
         # An update for an earlier offer can still be accepted, so a job adds nothing to the farm's count.
         self.is_in_farm_count: Mask = ledger.jobs.update_slots.take(sensors) != 0

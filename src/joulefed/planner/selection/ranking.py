@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from joulefed.planner.arrays import sort_keys
 from joulefed.planner.estimates.queues import Queues
 from joulefed.planner.selection.options import Options, select_slots
 from joulefed.planner.types import Floats, Indexes, Mask
@@ -82,7 +83,7 @@ class Ranking:
         offsets[local] = SPARE_OFFSET
         priorities_s = np.append(airtime_s * scales, local_airtime_s * scales[local])
         keys = np.append(gateways + offsets, local_gateways) + (KEY_RANGE - KEY_RANGE / (1 + priorities_s))
-        order, positions = keys.argsort(), np.empty(len(keys), np.int64)
+        order, positions = sort_keys(keys), np.empty(len(keys), np.int64)
         if probabilities is None:
             positions[order] = self._keys.searchsorted(keys[order])  # Several times faster in order.
         else:

@@ -26,8 +26,15 @@ class Schedule:
     """The further jobs of the first sensors of `options`, for which `is_included` is true."""
 
     def __init__(
-        self, state: RoundState, queues: Queues, options: Options, is_included: Mask, now_s: float
+        self,
+        state: RoundState,
+        queues: Queues,
+        options: Options,
+        is_included: Mask,
+        now_s: float,
+        is_exact: bool = True,
     ) -> None:
+        """With `is_exact=False`, a farm whose jobs may not all fit gets only a quick lower bound."""
         self._state, self._queues, self._now_s = state, queues, max(now_s, state.opened_at_s)
         self._farm_count = farm_count = state.ledger.farms.row_count
         rows = (is_included & options.is_feasible[: len(is_included)]).nonzero()[0]
@@ -38,9 +45,12 @@ class Schedule:
         self._is_queue_bound = self._find_queue_bound_farms(options, rows, can_train)
         self._lacks_slots: Mask = self.job_counts > np.maximum(local_counts, slot_counts)
         self._options, self._rows = options, rows
-        self._jobs = self._schedule_farms(self._is_queue_bound)
-        self._is_scheduled = self._is_queue_bound
-        self.job_counts[self._is_queue_bound] = self._count_jobs(self._jobs)[self._is_queue_bound]
+        self._is_scheduled = self._is_queue_bound & is_exact
+        self._max_counts = self.job_counts.copy()
+        self._jobs = self._schedule_farms(self._is_scheduled)
+        if self._is_queue_bound.any():
+            bound_counts = self._count_jobs(self._jobs) if is_exact else self._count_sure_offloads()
+            self.job_counts[self._is_queue_bound] = bound_counts[self._is_queue_bound]
 
     @cached_property
     def is_contended(self) -> Mask:
@@ -94,10 +104,25 @@ class Schedule:
         is_bound: Mask = self._sum_by_farm(job_counts) < pooled_counts
         return is_bound | (self._sum_by_farm(finish_at_s > state.limit_at_s) > 0)
 
+    def _count_sure_offloads(self) -> Floats:
+        """Return, by farm, the offloads that fit even if the cores start only after the last upload."""
+        options, queues, cores = self._options, self._queues, self._queues.cores
+        rows = self._rows[self._is_queue_bound[options.farms[self._rows]]]
+        airtime_s = options.select_home(options.offload_airtime_s)[rows]
+        gateways = options.select_home(options.gateways)[rows][airtime_s < np.inf]
+        counts = np.bincount(gateways, minlength=len(queues.latency_s))
+        # The shortest uploads take no longer than the mean.
+        mean_airtime_s = np.bincount(gateways, airtime_s[airtime_s < np.inf], len(counts)) / counts.clip(1)
+        core_at_s = np.maximum.reduceat(cores.free_at_s, cores.first_servers)
+        start_at_s = np.maximum(np.maximum(queues.channel_free_at_s, core_at_s), self._now_s)
+        remaining_s = self._state.limit_at_s - start_at_s - queues.job_cpu_s
+        fitting_counts = remaining_s // (mean_airtime_s + queues.job_cpu_s / cores.server_counts + 1e-9)
+        return self._sum_by_farm(np.minimum(counts, self._state.slot_counts).clip(0, fitting_counts.clip(0)))
+
     def _schedule_farms(self, is_selected: Mask) -> Records:
         best, best_counts = np.empty(0, DECISION_DTYPE), np.zeros(self._farm_count)
         for order_sensors in (_order_inflexible_first, _order_local_first, _order_shortest_first):
-            is_open = is_selected & (best_counts < self.job_counts)
+            is_open = is_selected & (best_counts < self._max_counts)
             if not len(rows := self._rows[is_open[self._options.farms[self._rows]]]):
                 break
             options = self._options.select_rows(rows)
@@ -127,7 +152,7 @@ class Schedule:
     def _count_jobs(self, jobs: Records) -> Indexes:
         return np.bincount(self._state.ledger.sensors.farm[jobs["sensor"]], minlength=self._farm_count)
 
-    def _sum_by_farm(self, gateway_values: Indexes | Mask) -> Floats:
+    def _sum_by_farm(self, gateway_values: Floats | Indexes | Mask) -> Floats:
         farms = self._state.ledger.gateways.farm + 1
         return np.asarray(np.bincount(farms, gateway_values, self._farm_count + 1)[1:], np.float64)
 

@@ -17,6 +17,9 @@ REFRESH_FRACTION, MAX_REPORTED_FRACTION = 0.5, 1 / 12
 MIN_DEFERRING_FRACTION = 0.8  # While so many gateways defer their check-ins, the others show too little.
 # Once the floor applies, it serves this long per sensor, so a small partition always counts anew.
 TALLY_INTERVAL_S = 1e-4
+# A snapshot costs about 1e-6 s per candidate. Until many reports have arrived, it serves this long for each.
+MIN_LIFETIME_S = 3e-5
+MIN_BURST_FRACTION = 0.1  # Of the gateways. Fewer reports at their due time are only the start of a burst.
 
 
 class Snapshot(Tally):
@@ -29,7 +32,8 @@ class Snapshot(Tally):
         self.queues = self.progress.queues.copy(state.slot_counts)
         self.added_job_count = self.reported_count = 0
         self.added_update_count = self.added_last_resort_count = 0.0
-        self._conditions = self._get_conditions(now_s)
+        self._conditions = self._get_conditions()
+        self._evidence = self._get_evidence(now_s)
 
     def add_forecast(self, previous: Terms | None) -> None:
         forecast = Forecast(self, previous.forecast.target if previous else None)
@@ -47,12 +51,26 @@ class Snapshot(Tally):
             lifetime_s = np.inf
         if not self.forecast or state.get_elapsed_time(now_s) > state.floor_start_s:
             lifetime_s = min(lifetime_s, TALLY_INTERVAL_S * sensor_count)
+        age_s = abs(state.get_elapsed_time(now_s) - elapsed_s)
+        min_lifetime_s = MIN_LIFETIME_S * len(self.candidates.ready_at_s)
+        is_costly = min_lifetime_s > state.step_s and self.reported_count < max_count / 4
+        is_fresh = age_s <= lifetime_s and self._evidence == self._get_evidence(now_s)
         return (
-            abs(state.get_elapsed_time(now_s) - elapsed_s) <= lifetime_s
-            and not (self.terms and now_s >= self.terms.report_at_s - state.step_s / 2)
+            (is_fresh or (is_costly and age_s < min_lifetime_s))
+            and not self._are_terms_due(now_s, is_costly)
             and self.reported_count <= max_count
-            and self._conditions == self._get_conditions(now_s)
+            and self._conditions == self._get_conditions()
         )
+
+    def _are_terms_due(self, now_s: float, is_costly: bool) -> bool:
+        """Return whether a reply needs the next time to report. A few gateways can report twice instead."""
+        contacts, margin_s = self.state.contacts, self.state.step_s / 2
+        if self.terms is None or now_s < self.terms.report_at_s - margin_s:
+            return False
+        if not is_costly or now_s >= self.terms.report_at_s + margin_s:
+            return True
+        has_reported = contacts.table.reported_at_s >= self.terms.report_at_s - margin_s
+        return contacts.compute_active_fraction(has_reported) >= MIN_BURST_FRACTION
 
     def awaits_reports(self, now_s: float) -> bool:
         """Return whether gateways defer their check-ins, so that a new snapshot would show little more."""
@@ -101,15 +119,21 @@ class Snapshot(Tally):
             models=self.demand.build_forecasts() if self.demand else (),
         )
 
-    def _get_conditions(self, now_s: float) -> tuple[object, ...]:
-        """Return values whose change outdates a snapshot, such as the magnitude of the check-in count."""
-        state, table = self.state, self.state.ledger.gateways
+    def _get_evidence(self, now_s: float) -> tuple[object, ...]:
+        """Return values whose change allows a better forecast, such as the magnitude of the check-ins."""
+        state = self.state
         return (
             state.arrivals.has_window_ended(state.get_heard_time(now_s)),
             (state.arrivals.arrived_count.bit_length() + 2) // 3,
             self.has_unknown_peers(now_s),
-            state.contacts.restart_end_at_s,
             [peer.round_id == state.spec.round_id and 1 + bool(peer.supply_curve) for peer in self.peers],
+        )
+
+    def _get_conditions(self) -> tuple[object, ...]:
+        """Return values whose change invalidates a snapshot."""
+        state, table = self.state, self.state.ledger.gateways
+        return (
+            state.contacts.restart_end_at_s,
             state.ledger.farms.gateways.shape,
             np.concatenate((table.capacity, table.core_count, table.job_cpu_s, table.is_disabled)).tobytes(),
             state.ledger.get_model_bits().tobytes(),

@@ -23,6 +23,7 @@ from joulefed.planner.quorum import compute_farm_limit
 from joulefed.planner.selection.candidates import Candidates
 from joulefed.planner.selection.demand import Demand
 from joulefed.planner.selection.schedule import Schedule
+from joulefed.planner.selection.unknown_sensors import FIRST_REPORT_TIMEOUT_S, count_declared_supply
 from joulefed.planner.types import Floats, Indexes, Mask, PartitionForecast
 
 PEER_TIMEOUT_S = 5.0  # An older forecast is that of a stalled partition.
@@ -30,6 +31,10 @@ PEER_TIMEOUT_S = 5.0  # An older forecast is that of a stalled partition.
 # overdue.
 LIMIT_TIMEOUT_FRACTION = 0.05
 MIN_LIMIT_SUCCESS_RATE = 0.5  # A lower rate raises a farm's limit no further.
+# Exact schedules would take most of a large partition's time. It counts with lower bounds instead, as long as
+# those yield this multiple of the quorum (journal/planner-cpu.md).
+MIN_BOUNDED_SENSOR_COUNT = 10_000
+AMPLE_SUPPLY_RATIO = 1.15
 UNKNOWN_PEER_S = 2.0  # From the first check-in; see `has_unknown_peers`.
 
 
@@ -46,9 +51,11 @@ class Tally:
         state.served_bits = state.due_bits
         self.candidates = Candidates(state, progress, peers, now_s)
         self._schedules: dict[bytes, Schedule] = {}
+        self._is_supply_ample = self._check_ample_supply()
         self.demand = self._count_demand() if len(state.models) > 1 else None
         candidates = self.candidates
         options, arrived = candidates.options, slice(candidates.arrived_count)
+        self.declared_supply_count = count_declared_supply(state)
         self.peer_timeout_s = min(PEER_TIMEOUT_S, state.floor_start_s / 3)
         self.has_window_ended = arrivals.has_window_ended(heard_s)
         self.expects_unknown_sensors = arrivals.expects_unknown_sensors(heard_s)
@@ -132,7 +139,7 @@ class Tally:
         key = (is_included & options.is_feasible[: len(is_included)]).tobytes().rstrip(b"\0")
         if key not in self._schedules:
             self._schedules[key] = Schedule(
-                self.state, self.progress.queues, options, is_included, self.now_s
+                self.state, self.progress.queues, options, is_included, self.now_s, not self._is_supply_ample
             )
         return self._schedules[key]
 
@@ -154,7 +161,8 @@ class Tally:
 
     def has_unknown_peers(self, now_s: float) -> bool:
         """For a moment, a peer without a curve is assumed to have as many updates per sensor; then, none."""
-        is_early = self.state.get_elapsed_time(now_s) < self.state.arrivals.first_arrival_s + UNKNOWN_PEER_S
+        timeout_s = FIRST_REPORT_TIMEOUT_S if self.declared_supply_count else UNKNOWN_PEER_S
+        is_early = self.state.get_elapsed_time(now_s) < self.state.arrivals.first_arrival_s + timeout_s
         is_early |= now_s < self.state.contacts.restart_end_at_s
         return is_early and sum(bool(peer.supply_curve) for peer in self.current_peers) < len(self.peers)
 
@@ -276,6 +284,25 @@ class Tally:
             lacking_count = min(lacking_count, 0.0)
         total_count = self.last_resort_count + sum(peer.last_resort_count for peer in peers)
         return lacking_count * self.last_resort_count / total_count
+
+    def _check_ample_supply(self) -> bool:
+        """Return whether lower bounds on the farms' jobs already far exceed what the quorum needs."""
+        state, candidates, progress = self.state, self.candidates, self.progress
+        if candidates.known_count < MIN_BOUNDED_SENSOR_COUNT or len(state.models) > 1:
+            return False
+        farm_limit = compute_farm_limit(state.spec.quorum, self.farm_count)
+        if not state.policy.has_forecast or farm_limit < np.bincount(state.ledger.sensors.farm).max():
+            return False
+        is_expected = candidates.probabilities[: candidates.known_count] > 0
+        schedule = Schedule(state, progress.queues, candidates.options, is_expected, self.now_s, False)
+        job_count = schedule.job_counts.sum() + np.count_nonzero(progress.is_running | progress.is_accepted)
+        for peer in self.peers:
+            if peer.round_id == state.spec.round_id and peer.supply_curve:
+                job_count += peer.lossless_count
+            elif self.now_s < state.opened_at_s:
+                job_count += peer.supply_count
+        success_rate = min(progress.offload_rate, progress.local_rate)
+        return bool(success_rate * job_count > AMPLE_SUPPLY_RATIO * state.quorum)
 
     def _count_demand(self) -> Demand:
         """Set which models get further jobs. The other counts then cover those models together."""

@@ -113,7 +113,8 @@ class Target:
         self.quota = float(quota)  # Expected updates that this partition should add.
         self.margin_count = float(share * margin_count)  # The part of it that only covers chance losses.
         self.committed_count, self.variance = float(assigned[index]), max(float(variance[index]), 0.0)
-        self.encoded_curve = encode_curve(curve, index) if curve[-1] or state.arrivals.arrived_count else b""
+        has_curve = (curve[-1] or state.arrivals.arrived_count) and tally.candidates.is_complete
+        self.encoded_curve = encode_curve(curve, index) if has_curve else b""
 
     def postpone_times(self, end_at_s: float, limit_at_s: float) -> None:
         """Make `self.end_at_s` and `self.limit_at_s` at least as late as the arguments."""
@@ -145,5 +146,7 @@ def _list_peer_curves(
             curves.append((curve, peer.committed_count))
         elif tally.has_unknown_peers(tally.now_s):
             ratio = peer.sensor_count / max(state.sensors.row_count, 1) or (not state.arrivals.known_count)
+            if tally.declared_supply_count:
+                ratio = peer.supply_count / tally.declared_supply_count
             curves.append((ratio * own, ratio * own_count))
     return curves
