@@ -6,17 +6,18 @@ check-in, and the gateway's terms, new offers and cancelled offers.
 No reply is stored, and any may be lost. A retry is therefore planned like a new request: a sensor that has a
 job gets it again from the ledger, and so does a gateway the offers that answered the same report number.
 
-The replies' values are gathered as arrays during the plan. Their objects are created only as the caller takes
+The offers' values are gathered as arrays during the plan. Their objects are created only as the caller takes
 each reply, so that they are encoded and freed while they are in the processor's cache.
 """
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import accumulate, pairwise
+from itertools import accumulate, pairwise, starmap
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from joulefed.coordinator.log.formats import PlanEntry
 from joulefed.coordinator.log.records import Control, View
@@ -42,7 +43,9 @@ LOGGED_PERIOD_COUNT = 4  # For so many periods after a round's deadline, a pause
 
 _MODES = {mode.value: mode for mode in Mode}
 _REASONS = {reason.value: reason for reason in DecisionReason}
-_IGNORED_DECISION = Decision(Mode.SIT_OUT, DecisionReason.NOT_NEEDED)  # For a sensor that will not ask again.
+# For a sensor that will not ask again, and for one that must send its profile.
+_IGNORED_DECISION_ARRAY = np.array(Decision(Mode.SIT_OUT, DecisionReason.NOT_NEEDED), object)
+_UNREGISTERED_DECISION_ARRAY = np.array(UNREGISTERED_DECISION, object)
 
 _Answers = tuple[list[Decision], tuple[Offer, ...]]  # A reply's `decisions` and `job_terms`.
 
@@ -175,9 +178,21 @@ def _prepare_decisions(
         rows[["reason", "wake_at_s"]][is_unplanned] = DecisionReason.STANDBY.value, now_s + OVERDUE_POLL_S
     waits_s = np.maximum(rows["wake_at_s"] - now_s, 0.0)
     limits_bytes = rows["upload_limit_bytes"] * (received["missing_bytes"][is_awaited] > 0)
-    indexes, gateway_ids = is_awaited.nonzero()[0], partition.registry.gateway_ids.copy()
+    decisions = np.where(report_rows >= 0, _IGNORED_DECISION_ARRAY, _UNREGISTERED_DECISION_ARRAY)
+    awaited = map(
+        Decision,
+        map(_MODES.get, rows["mode"].tolist()),
+        map(_REASONS.get, rows["reason"].tolist()),
+        map(partition.registry.gateway_ids.get, rows["gateway"].tolist()),
+        rows["estimated_j"].tolist(),
+        rows["budget_j"].tolist(),
+        [wait_s if wait_s < math.inf else default_wait_s for wait_s in waits_s.tolist()],
+        limits_bytes.tolist(),
+    )
+    decisions[is_awaited] = np.fromiter(awaited, object, len(rows))
     has_job = rows["mode"] != Mode.SIT_OUT.value
-    jobs, job_offsets = rows.compress(has_job), np.append(0, has_job.cumsum())
+    jobs = rows.compress(has_job)
+    job_offsets = np.append(0, has_job.cumsum())[offsets]  # By row of `received`.
     terms = build_records(
         OFFER_DTYPE,
         len(jobs),
@@ -187,23 +202,8 @@ def _prepare_decisions(
     list_terms = _prepare_offers(partition, view, terms)
 
     def list_decisions(check_ins: slice) -> _Answers:
-        known_rows, part = (
-            report_rows[check_ins].tolist(),
-            slice(offsets[check_ins.start], offsets[check_ins.stop]),
-        )
-        decisions = [_IGNORED_DECISION if row >= 0 else UNREGISTERED_DECISION for row in known_rows]
-        columns = (
-            map(_MODES.get, rows["mode"][part].tolist()),
-            map(_REASONS.get, rows["reason"][part].tolist()),
-            map(gateway_ids.get, rows["gateway"][part].tolist()),
-            rows["estimated_j"][part].tolist(),
-            rows["budget_j"][part].tolist(),
-            [wait_s if wait_s < math.inf else default_wait_s for wait_s in waits_s[part].tolist()],
-            limits_bytes[part].tolist(),
-        )
-        for index, decision in zip(indexes[part].tolist(), map(Decision, *columns), strict=True):
-            decisions[index - check_ins.start] = decision
-        return decisions, tuple(list_terms(slice(job_offsets[part.start], job_offsets[part.stop])))
+        jobs = slice(job_offsets.item(check_ins.start), job_offsets.item(check_ins.stop))
+        return decisions[check_ins].tolist(), list_terms(jobs)
 
     return list_decisions
 
@@ -251,7 +251,7 @@ def _build_replies(
             reserve_j,
             holds_s.get(gateway) or None,
             terms.get(holder),
-            tuple(list_offers(offer_slices[holder])) if holder in offer_slices else (),
+            list_offers(offer_slices[holder]) if holder in offer_slices else (),
             tuple(map(sensor_ids.__getitem__, sensors)),
             job_terms,
             gaps_s.get(gateway, 0.0),
@@ -281,8 +281,10 @@ def _find_job_models(partition: Partition, view: View, request: ResolvedCheckIns
     }
 
 
-def _prepare_offers(partition: Partition, view: View, rows: Records) -> Callable[[slice], Iterator[Offer]]:
+def _prepare_offers(partition: Partition, view: View, rows: Records) -> Callable[[slice], tuple[Offer, ...]]:
     """Return a function from a slice of `rows` to its offers."""
+    if not len(rows):
+        return lambda _: ()
     ledger, registry, sensors = partition.ledger, partition.registry, rows["sensor"].copy()
     charges, boot_counts = ledger.get_earlier_charges(sensors), ledger.reports.boot_count[sensors]
     cost_scales, profile_tags = ledger.get_cost_scales(sensors), ledger.sensors.profile_tag[sensors]
@@ -290,25 +292,29 @@ def _prepare_offers(partition: Partition, view: View, rows: Records) -> Callable
     min_energy_j[rows["reason"] == DecisionReason.LAST_RESORT.value] = 0.0
     max_budget_j = rows["budget_j"] * ledger.batteries.is_cell[sensors]
     model_ids = _list_model_ids(view)[rows["model"]]
-    gateway_ids = registry.gateway_ids.copy()  # The same segment may replace a gateway.
-
-    def list_offers(part: slice) -> Iterator[Offer]:
-        return map(
-            Offer,
-            map(registry.sensor_ids.__getitem__, sensors[part].tolist()),
-            map(_MODES.get, rows["mode"][part].tolist()),
-            map(_REASONS.get, rows["reason"][part].tolist()),
-            map(gateway_ids.get, rows["gateway"][part].tolist()),
-            rows["limit_j"][part].tolist(),
-            cost_scales[part].tolist(),
-            rows["priority_scale"][part].tolist(),
-            rows["headroom_j"][part].tolist(),
-            profile_tags[part].tolist(),
-            boot_counts[part].tolist(),
-            *(column[part].tolist() for column in (*charges, min_energy_j, max_budget_j, model_ids)),
+    table = np.rec.fromarrays(
+        (
+            _look_up_objects(registry.sensor_ids.__getitem__, sensors),
+            _look_up_objects(_MODES.get, rows["mode"]),
+            _look_up_objects(_REASONS.get, rows["reason"]),
+            _look_up_objects(registry.gateway_ids.get, rows["gateway"]),
+            rows["limit_j"],
+            cost_scales,
+            rows["priority_scale"],
+            rows["headroom_j"],
+            profile_tags,
+            boot_counts,
+            *charges,
+            min_energy_j,
+            max_budget_j,
+            model_ids,
         )
+    ).view(np.ndarray)
+    return lambda part: tuple(starmap(Offer, table[part].tolist()))
 
-    return list_offers
+
+def _look_up_objects(get_object: Callable[[int], object], keys: Indexes) -> NDArray[np.object_]:
+    return np.fromiter(map(get_object, keys.tolist()), object, len(keys))
 
 
 def _build_terms(rows: Records, now_s: float) -> dict[int, OfferTerms]:

@@ -3,8 +3,8 @@
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from itertools import compress
-from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 
@@ -230,7 +230,7 @@ def declare_sensors(
     return [item.entry for item in new], disputed
 
 
-class _DeclaredSensor(NamedTuple):
+class _DeclaredSensor(msgspec.Struct, gc=False):
     sensor: int | None  # None for a new sensor.
     check_in: CheckIn
     entry: SensorEntry
@@ -243,24 +243,26 @@ def _collect_profiles(
 
     A request adds none if its gateway must first declare itself, or if its farm would exceed its limit.
     """
-    found: dict[tuple[str, str], _DeclaredSensor] = {}
+    found: dict[str, dict[str, _DeclaredSensor]] = {}  # By farm id and sensor id.
     added_counts: Counter[str] = Counter()
     for sender, request in requests:
-        declared = [(item, item.profile) for item in request.check_ins if item.profile is not None]
         if registry.find_declared_gateway(sender) is None:
             continue
         farm_id = sender.farm_id
-        known = registry.farms[farm_id].sensors
+        known = registry.farms[farm_id].expanded_sensors
         if forgotten:
             known = {name: sensor for name, sensor in known.items() if sensor not in forgotten}
-        sensor_ids = {item.sensor_id for item, _ in declared}
-        added_count = sum(name not in known and (farm_id, name) not in found for name in sensor_ids)
+        newest = found.setdefault(farm_id, {})
+        sensor_ids = {item.sensor_id for item in request.check_ins if item.profile is not None}
+        added_count = len(sensor_ids.difference(known).difference(newest))
         if len(known) + added_counts[farm_id] + added_count > MAX_SENSORS_PER_FARM:
             continue
         added_counts[farm_id] += added_count
-        for item, profile in declared:
-            key, order = (farm_id, item.sensor_id), get_report_order(item.boot_count, item.sequence)
-            if key not in found or order > found[key].entry.report_order:
-                entry = SensorEntry(*key, order, profile)
-                found[key] = _DeclaredSensor(known.get(item.sensor_id), item, entry)
-    return list(found.values())
+        for item in request.check_ins:
+            if item.profile is not None:
+                sensor_id = item.sensor_id
+                order = get_report_order(item.boot_count, item.sequence)
+                if sensor_id not in newest or order > newest[sensor_id].entry.report_order:
+                    entry = SensorEntry(farm_id, sensor_id, order, item.profile)
+                    newest[sensor_id] = _DeclaredSensor(known.get(sensor_id), item, entry)
+    return [item for newest in found.values() for item in newest.values()]

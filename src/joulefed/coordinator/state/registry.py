@@ -1,6 +1,7 @@
 """The mapping from a partition's farm, gateway and sensor ids to the planner's dense indexes."""
 
 import math
+import struct
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property, lru_cache
 from itertools import groupby
@@ -23,7 +24,9 @@ INACTIVITY_TIMEOUT_S = 86400.0
 UNDECLARED_PROFILE = GatewayProfile(capacity=0, core_count=1, job_cpu_s=0.0)
 MAX_ENCODED_SENSOR_COUNT = 1000
 
-_decode_sensors = lru_cache(maxsize=1)(msgspec.msgpack.Decoder(dict[str, int]).decode)
+_pack_profile = struct.Struct(f"<16x{len(SensorProfile.__struct_fields__)}d").pack  # As SENSOR_DTYPE.
+_SENSORS_DECODER = msgspec.msgpack.Decoder(dict[str, int])
+_decode_sensors = lru_cache(maxsize=1)(_SENSORS_DECODER.decode)
 
 
 class RegisteredGateway(msgspec.Struct):
@@ -32,22 +35,29 @@ class RegisteredGateway(msgspec.Struct):
     entry: GatewayEntry
 
 
-class RegisteredFarm(msgspec.Struct):
+class RegisteredFarm(msgspec.Struct, dict=True):
     index: int
     gateways: dict[str, RegisteredGateway] = msgspec.field(default_factory=dict)
-    # A dict takes 120 bytes a sensor, and its encoding a tenth. Decoding a small farm for a request takes
-    # about as long as the cache misses of the lookups would.
+    # A dict takes 120 bytes a sensor, and its encoding a tenth. Only an owner needs the dict in every round.
     stored_sensors: dict[str, int] | bytes = msgspec.field(default_factory=dict, name="sensors")
 
     @property
     def sensors(self) -> Mapping[str, int]:
-        stored = self.stored_sensors
+        stored: dict[str, int] | bytes = vars(self).get("expanded_sensors", self.stored_sensors)
         return _decode_sensors(stored) if isinstance(stored, bytes) else stored
+
+    @cached_property
+    def expanded_sensors(self) -> dict[str, int]:
+        """`sensors`, which then stay decoded. `store_sensors` must follow a change."""
+        stored = self.stored_sensors
+        return _SENSORS_DECODER.decode(stored) if isinstance(stored, bytes) else stored
 
     def store_sensors(self, sensors: dict[str, int]) -> None:
         is_small = 0 < len(sensors) <= MAX_ENCODED_SENSOR_COUNT
         # The copy frees the spare capacity of the encoder's buffer.
         self.stored_sensors = bytes(memoryview(msgspec.msgpack.encode(sensors))) if is_small else sensors
+        if "expanded_sensors" in vars(self):
+            self.expanded_sensors = sensors
 
     def get_label_key_id(self) -> int | None:
         entries = (gateway.entry for gateway in self.gateways.values())
@@ -89,9 +99,15 @@ class Registry(msgspec.Struct, dict=True):
         """By index. Only an owner that makes offers needs them."""
         names = [""] * self.sensor_index_count
         for farm in self.farms.values():
-            for name, sensor in farm.sensors.items():
+            for name, sensor in farm.expanded_sensors.items():
                 names[sensor] = name
         return names
+
+    def release_expanded_sensors(self) -> None:
+        """Free the farms' `expanded_sensors`, unless `sensor_ids` shares their strings."""
+        if "sensor_ids" not in vars(self):
+            for farm in self.farms.values():
+                vars(farm).pop("expanded_sensors", None)
 
     def pop_changed_gateways(self, lists_all: bool) -> list[RegisteredGateway]:
         """Return the gateways that were registered since the last call, or all of them."""
@@ -186,7 +202,7 @@ class Registry(msgspec.Struct, dict=True):
         rows, sensors, names = build_profile_rows(entries), [], vars(self).get("sensor_ids")
         for farm_id, farm_entries in groupby(entries, attrgetter("farm_id")):
             farm = self.farms[farm_id]
-            indexes = farm.stored_sensors if isinstance(farm.stored_sensors, dict) else dict(farm.sensors)
+            indexes = farm.expanded_sensors
             for entry in farm_entries:
                 if self.free_sensors and entry.sensor_id not in indexes:
                     indexes[entry.sensor_id] = self.free_sensors.pop()
@@ -202,10 +218,8 @@ class Registry(msgspec.Struct, dict=True):
 
 def build_profile_rows(entries: Sequence[SensorEntry]) -> Records:
     """Return SENSOR_DTYPE rows whose `sensor` and `farm` the caller fills in."""
-    rows, profiles = np.zeros(len(entries), SENSOR_DTYPE), [entry.profile for entry in entries]
-    for name in SensorProfile.__struct_fields__:
-        rows[name] = np.fromiter(map(attrgetter(name), profiles), np.float64, len(rows))
-    return rows
+    packed = bytearray().join([_pack_profile(*astuple(entry.profile)) for entry in entries])
+    return np.frombuffer(packed, SENSOR_DTYPE)
 
 
 class _FormerFields(msgspec.Struct):

@@ -131,7 +131,8 @@ def resolve_check_ins(registry: Registry, sender: Identity, request: CheckIns) -
     if gateway is None:
         return Rejected(ErrorCode.STALE_CONNECTION, "send Connect and Declare before CheckIns")
     farm = registry.farms[sender.farm_id]
-    sensors, check_ins = farm.sensors, request.check_ins
+    sensors = farm.expanded_sensors
+    check_ins = request.check_ins
     declared_ids = [item.sensor_id for item in check_ins if item.profile is not None]
     if not all(map(sensors.__contains__, declared_ids)):
         detail = f"farm {sender.farm_id!r} would have more than {MAX_SENSORS_PER_FARM} sensors"
@@ -141,7 +142,9 @@ def resolve_check_ins(registry: Registry, sender: Identity, request: CheckIns) -
         is_newest = request.connection_number == gateway.entry.connection_number
         number = request.connection_number << SEQUENCE_BITS | request.sequence if is_newest else -1
 
-    def pack_claims(items: Iterable[Release | LostJob]) -> bytes:
+    def pack_claims(items: Sequence[Release | LostJob]) -> bytes:
+        if not items:
+            return b""
         pack_row, index = _JOB_CLAIM.pack_row, gateway.index
         known = (item for item in items if item.sensor_id in sensors)
         return b"".join([pack_row(sensors[item.sensor_id], item.round_id, index, number) for item in known])

@@ -34,11 +34,11 @@ from joulefed.coordinator.state.stalls import TOLERANCE_S
 from joulefed.coordinator.worker.queueing import (
     MAX_WAIT_FOR_CHECK_INS_S,
     CompactRequest,
-    EncodedReport,
     QueuedRequest,
     RequestQueue,
     build_overload_reply,
     expand_request,
+    list_declarations,
 )
 from joulefed.coordinator.worker.views import MetadataUnavailableError, ViewTracker
 from joulefed.errors import UnavailableError
@@ -295,12 +295,7 @@ class PartitionOwner:
             else:
                 taken.append(queued)
         try:
-            declaring = [
-                (queued.sender, expand_request(queued.request))
-                for queued in taken
-                if isinstance(queued.request, EncodedReport) and queued.request.has_profile
-            ]
-            registration = build_registration(self.partition, declaring, now_s)
+            registration = build_registration(self.partition, list_declarations(taken), now_s)
             if not registration.is_empty:
                 await self.log.commit_segment(registration, view)
             checks = await self._check_batches(taken, view)

@@ -4,7 +4,7 @@ import math
 import random
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from operator import attrgetter
 
 import msgspec
@@ -40,7 +40,7 @@ class EncodedReport(msgspec.Struct, frozen=True, gc=False):
 
     data: bytes
     item_count: int
-    has_profile: bool
+    declarations: bytes  # A `CheckIns` with only the check-ins that have a profile; empty without any.
 
 
 CompactRequest = Connect | Declare | EncodedReport | Batch
@@ -51,8 +51,9 @@ def compact_request(request: LoggedRequest) -> CompactRequest:
         return request
     item_count = len(request.check_ins) + len(request.lost_jobs) + len(request.releases)
     item_count += len(request.undelivered_jobs)
-    has_profile = any(map(attrgetter("profile"), request.check_ins))
-    return EncodedReport(msgspec.msgpack.encode(request), item_count, has_profile)
+    declaring = list(filter(attrgetter("profile"), request.check_ins))
+    declarations = msgspec.msgpack.encode(CheckIns(request.min_version, declaring)) if declaring else b""
+    return EncodedReport(msgspec.msgpack.encode(request), item_count, declarations)
 
 
 def expand_request(request: CompactRequest) -> LoggedRequest:
@@ -69,6 +70,15 @@ class QueuedRequest(msgspec.Struct):
     update_count: int = 0
     size_bytes: int = 0  # In memory.
     unpacked_bytes: int = 0  # A measure of the work to commit it.
+
+
+def list_declarations(requests: Iterable[QueuedRequest]) -> list[tuple[Identity, CheckIns]]:
+    """Return the parts of `requests` that `build_registration` needs."""
+    return [
+        (queued.sender, _decode_report(queued.request.declarations))
+        for queued in requests
+        if isinstance(queued.request, EncodedReport) and queued.request.declarations
+    ]
 
 
 class RequestQueue:
@@ -108,7 +118,8 @@ class RequestQueue:
         queued = QueuedRequest(sender, request, send_reply, time.monotonic(), digest)
         if isinstance(request, EncodedReport):
             queued.item_count += request.item_count
-            queued.size_bytes = queued.unpacked_bytes = len(request.data)
+            queued.size_bytes = len(request.data) + len(request.declarations)
+            queued.unpacked_bytes = len(request.data)
         elif isinstance(request, Batch):
             queued.item_count = queued.update_count = len(request.members)
             queued.size_bytes = measure_content_size(request)
