@@ -21,6 +21,8 @@ Add any other new entry to a list below; `tests/test_docs.py` checks that.
 - [The incremental planner](planner.md)
 - [One loop, a ledger and disposable estimates](planner-layout.md)
 - [Prices, learned costs and shocks](planner-costs.md)
+- [The first round of a large fleet](first-round.md)
+- [The CPU time of a round](planner-cpu.md)
 - [A plain rule beneath the forecast, and the limits on one farm](planner-liveness.md)
 - [Scarce energy, and the exceptions of the sweep](planner-scarcity.md)
 - [Removing rules from the selector](planner-reduction.md)
