@@ -13,6 +13,7 @@ from joulefed.coordinator.state.upload_window import (
     Upload,
     UploadWindow,
 )
+from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
 
 SIZE_BYTES = 2**16
 WINDOW_COUNT = INITIAL_WINDOW_BYTES // SIZE_BYTES
@@ -31,6 +32,14 @@ def commit_uploads(window, uploads, arrived_at_s, latency_s):
         window.record_arrival(upload, arrived_at_s)
     for upload in uploads:
         window.record_reply(upload, 0.3, arrived_at_s + latency_s)
+
+
+def test_requests_of_one_farm_are_no_backlog():
+    window = UploadWindow()
+    for key in range(1000):
+        window.add_waiting(Upload(key, key % MAX_GATEWAYS_PER_FARM, SIZE_BYTES, 1))
+    assert not window.has_backlog
+    assert fill_window(MAX_GATEWAYS_PER_FARM + 1).has_backlog
 
 
 def test_most_updates_per_byte_go_first_and_a_new_attempt_replaces_its_predecessor():

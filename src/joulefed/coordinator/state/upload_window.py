@@ -19,6 +19,8 @@ from collections.abc import Hashable, Iterator
 from dataclasses import dataclass
 from enum import Enum, auto
 
+from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
+
 INITIAL_WINDOW_BYTES = 2**22
 MAX_WINDOW_BYTES = 2**26  # Half of the owner's queue.
 MAX_WINDOW_S = 3.5  # At the highest rate.
@@ -96,7 +98,9 @@ class UploadWindow:
 
     @property
     def has_backlog(self) -> bool:
-        return any(upload.phase is UploadPhase.WAITING for upload in self.uploads.values())
+        """Whether more gateways wait than one farm has, whose requests must not slow the others' reports."""
+        gateways = {upload.gateway for upload in self.uploads.values() if upload.phase is UploadPhase.WAITING}
+        return len(gateways) > MAX_GATEWAYS_PER_FARM
 
     def list_gateways(self) -> list[int]:
         return [upload.gateway for upload in self.uploads.values()]
