@@ -13,8 +13,8 @@ import msgspec
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.errors import JoulefedError
-from joulefed.protocol.messages import Accepted, CheckIns, Decisions, ModelBlocks, Refused
-from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.messages import Accepted, Admission, CheckIns, Decisions, ModelBlocks, Refused
+from joulefed.protocol.outcomes import RoundPhase, UploadAction
 from tests.faults.checker import check_history
 from tests.faults.checker.evidence import Violation
 from tests.faults.harness import Harness, open_harness
@@ -149,6 +149,8 @@ def count_outcomes(history: History) -> Counter:
             case ModelBlocks(steps=steps):
                 counts["fetches.steps" if steps else "fetches.other"] += 1
                 counts["fetches.dithered"] += any(step.precision_bits == 1 for step in steps)
+            case Admission(action=UploadAction.SEND):
+                counts["uploads.admitted_before_sealing"] += not exchange.request.digest
             case Refused(refusals):
                 counts.update(f"updates.{refusal.reason}" for refusal in refusals)
             case Decisions(decisions):

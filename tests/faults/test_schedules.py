@@ -126,6 +126,8 @@ def test_promises_hold_and_rounds_resume(name, tmp_path):
         assert result.counts["payloads.written"] > 0
     if name == "dense_batches":
         assert result.counts["admissions.send"] > 0 and result.counts["admissions.omit_content"] > 0
+    if schedule.setup.device_transports or schedule.setup.fleet.dense_fraction == 1:
+        assert result.counts["uploads.admitted_before_sealing"] > 0
     if name == "groups":
         assert result.counts["changes.copying.overlapped"] == 1
     if schedule.setup.defers_checkpoints:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 import sys
 import tempfile
@@ -53,6 +54,7 @@ class GatewayProcess:
         self._directory = directory
         self._history = history
         self._requested_at_s = 0.0
+        self._start_count = 0
         self.set_label_epsilon(config.label_epsilon)
 
     def set_label_epsilon(self, label_epsilon: float) -> None:
@@ -127,10 +129,13 @@ class GatewayProcess:
 
     async def _start_process(self) -> None:
         arguments = ["gateway", "run", "--config", self._directory / "gateway.toml"]
+        self._start_count += 1  # The runs alternate, so that both ways of sealing meet the faults.
+        environment = {recording_gateway.ASKS_BEFORE_SEALING_VARIABLE: "1" * (self._start_count % 2)}
         with (self._directory / "gateway.log").open("ab") as log:
             self.process = await asyncio.create_subprocess_exec(
                 *(sys.executable, "-m", recording_gateway.__name__, *arguments),
                 cwd=REPOSITORY_DIRECTORY,
+                env=os.environ | environment,
                 stdout=asyncio.subprocess.PIPE,
                 stderr=log,
                 limit=_MAX_EVENT_BYTES,

@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import itertools
+import os
 import time
 from collections.abc import Callable, Iterator
 from unittest import mock
@@ -13,13 +14,16 @@ from aiocoap import oscore
 from joulefed.cli.main import main
 from joulefed.client.transport import GatewayTransport
 from joulefed.gateway.jobs.service import SensorService
+from joulefed.gateway.round import waiting_updates
 from joulefed.gateway.round.core import RoundCore
 from joulefed.protocol.messages import Reply, Request
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.sensor_messages import ReadingsUpload
 from tests.faults.history import ToldJob
 from tests.faults.injection.network import route_learned_addresses
-from tests.faults.injection.patching import wrap_method
+from tests.faults.injection.patching import replace_attribute, wrap_method
+
+ASKS_BEFORE_SEALING_VARIABLE = "FAULTS_ASKS_BEFORE_SEALING"
 
 
 class RequestSent(msgspec.Struct, tag=True):
@@ -108,7 +112,14 @@ def _record_jobs() -> None:
         return decision
 
 
+def _ask_before_each_sealing() -> None:
+    """Treat the small updates of the schedules like dense ones."""
+    replace_attribute(waiting_updates, "MIN_ADMITTED_BYTES", 1)
+
+
 if __name__ == "__main__":
+    if os.environ.get(ASKS_BEFORE_SEALING_VARIABLE):
+        _ask_before_each_sealing()
     _record_jobs()
     _record_exchanges()
     _record_uploads()

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 
 from joulefed.errors import UnavailableError
 from joulefed.protocol.messages import (
+    Admission,
     CheckIns,
     Decision,
     Decisions,
@@ -14,6 +15,7 @@ from joulefed.protocol.messages import (
     LostJob,
     RoundStatus,
 )
+from joulefed.protocol.outcomes import UploadAction
 from joulefed.runtime.tasks import gather_or_cancel
 from tests.faults.workload.sensor import ScriptedSensor
 
@@ -106,7 +108,9 @@ class CoreRelay:
     def record_update(
         self, round_id: int, version: int, sensor_id: str, blocks: bytes, model_id: int
     ) -> None:
-        self.core.record_update(round_id, version, sensor_id, blocks, model_id)
+        """The size is that of float32, so that a gateway with dense slices asks before it seals."""
+        size_bytes = 4 * self.core.profile.slice_parameter_count
+        self.core.record_update(round_id, version, sensor_id, blocks, model_id, size_bytes)
         self._may_seal.set()
 
     def get_job_model(self, sensor_id: str) -> int:
@@ -141,6 +145,11 @@ class CoreRelay:
             due_s = self.core.get_seal_time([batch_bytes] * self._upload_count)
             if due_s > self._clock.get_time():
                 await self._wait_for_event(self._may_seal, due_s)
+                continue
+            if request := self.core.take_upload_request():
+                reply = await self._gateway.client.send_request(request)
+                action = reply.action if isinstance(reply, Admission) else UploadAction.SEND
+                self.core.record_admission(action, self._clock.get_time())
                 continue
             for group in self.core.take_update_groups(self._clock.get_time()):
                 self._upload_count += 1
