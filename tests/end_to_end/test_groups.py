@@ -18,7 +18,17 @@ from joulefed.deployment.backup import read_manifest, restore_replica, write_bac
 from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.messages import Refused
-from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
+from joulefed.runtime.retries import retry_until_available
+from joulefed.storage.factory import open_metadata_store
+from joulefed.supervisor.start_gate.blob_markers import has_stop_proof
+from tests.support.live_cluster import (
+    SENSOR_IDS,
+    connect_gateway,
+    create_cluster,
+    declare_gateway,
+    publish_round,
+)
+from tests.support.messages import build_check_ins
 
 PARTITION_COUNT = 3  # One each for the voters and the two groups.
 ZONES = {f"replica-{number}": zone for number, zone in enumerate("abcabc", start=1)}
@@ -40,6 +50,14 @@ async def check_receipt(gateway, batch, accepted):
     reply = await gateway.send_request(batch)
     assert isinstance(reply, Refused)
     assert {refusal.receipt for refusal in reply.refusals} == {accepted.receipt}
+
+
+async def has_current_stop_proof(cluster, name):
+    config = cluster.replica_configs[name]
+    store = open_metadata_store(config)
+    snapshot = await retry_until_available(store.read_snapshot)
+    await store.close()
+    return has_stop_proof(config, snapshot)
 
 
 async def check_audit(cluster, round_count):
@@ -89,6 +107,18 @@ async def test_groups_keep_every_update_through_failures_a_split_and_a_restore(t
         cluster.kill_replica(STORAGE_ONLY_NAME)
         second_saved = await publish_round(operator, gateway)
         shutil.rmtree(cluster.replica_configs[STORAGE_ONLY_NAME].data_directory)
+        cluster.start()
+        await operator.wait_until_ready(READY_TIMEOUT_S)
+
+        # Beside a lost peer, a clean stop needs no operator. Its proof serves only once.
+        cluster.kill_replica("replica-5")
+        cluster.processes[STORAGE_ONLY_NAME].terminate()
+        await asyncio.to_thread(cluster.processes[STORAGE_ONLY_NAME].wait)
+        assert await has_current_stop_proof(cluster, STORAGE_ONLY_NAME)
+        cluster.start_replica(STORAGE_ONLY_NAME)
+        while not (await operator.get_replicas())[5].is_ready:
+            await asyncio.sleep(0.2)
+        assert not await has_current_stop_proof(cluster, STORAGE_ONLY_NAME)
         cluster.start()
         await operator.wait_until_ready(READY_TIMEOUT_S)
 
@@ -152,3 +182,22 @@ async def test_groups_keep_every_update_through_failures_a_split_and_a_restore(t
         assert batch.base_version > version
         assert np.allclose((await operator.fetch_model())[1][:2], weights[:2] + 0.25)
         await check_audit(cluster, round_count=1)
+
+        # Any one replica can be restored alone.
+        await write_backup(operator, tmp_path / "backup")
+        version, weights = await operator.fetch_model()
+        for name in ZONES:
+            cluster.kill_replica(name)
+        config = cluster.replica_configs[STORAGE_ONLY_NAME]
+        shutil.rmtree(config.data_directory)
+        await asyncio.to_thread(restore_replica, config, tmp_path / "backup", is_alone=True)
+        cluster.start_replica(STORAGE_ONLY_NAME)
+        status = await operator.wait_until_ready(READY_TIMEOUT_S)
+        assert status.owners == [STORAGE_ONLY_NAME] * 2 * PARTITION_COUNT
+        assert operator.membership.removed_names == ZONES.keys() - {STORAGE_ONLY_NAME}
+        await revoke_serials(cluster.authority, cluster.client_config, [])
+        await declare_gateway(restored_gateway)
+        await restored_gateway.send_request(build_check_ins(SENSOR_IDS))
+        batch, _ = await publish_round(operator, restored_gateway)
+        assert batch.base_version > version
+        assert np.allclose((await operator.fetch_model())[1][:2], weights[:2] + 0.25)

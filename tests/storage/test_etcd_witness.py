@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import ssl
 from dataclasses import dataclass, field
+from functools import partial
 from types import SimpleNamespace
 
 import msgspec
@@ -24,14 +25,28 @@ class FakeMember:
     values: list[bytes] = field(default_factory=lambda: [b"first"])  # Of the key `round`, one per revision.
     cluster_id: int = 1
     stale_read_count: int = 0
+    membership: Membership | None = None  # It has revision 1.
+
+    def answer_request(self, url, body):
+        request = msgspec.json.decode(body)
+        if url.endswith("range"):
+            return 200, msgspec.json.encode(self.read_range(request))
+        keys = self.read_range(request["failure"][0]["request_range"])
+        return 200, msgspec.json.encode({"header": keys.header, "responses": [{"response_range": keys}]})
 
     def read_range(self, request):
         newest = len(self.values) - (self.stale_read_count > 0)
         self.stale_read_count -= 1
         if (revision := request.get("revision") or newest) > newest:
             raise UnavailableError("mvcc: required revision is a future revision")
-        record = Record(b"round", revision, append_checksum(b"round", self.values[revision - 1]))
-        return KeyRange(Header(self.cluster_id, newest), [record] * (revision >= request["min_mod_revision"]))
+        entries = [(b"members", 1, msgspec.msgpack.encode(self.membership))] if self.membership else []
+        entries.append((b"round", revision, self.values[revision - 1]))
+        records = [
+            Record(key, key_revision, append_checksum(key, value))
+            for key, key_revision, value in entries
+            if key_revision >= request["min_mod_revision"]
+        ]
+        return KeyRange(Header(self.cluster_id, newest), records)
 
 
 @pytest.fixture
@@ -39,11 +54,7 @@ def members(monkeypatch):
     members = [FakeMember() for _ in URLS]
 
     async def send_request(session, url, timeout_s, body, **_):
-        member, request = members[URLS.index(url.partition("/v3")[0])], msgspec.json.decode(body)
-        if url.endswith("range"):
-            return 200, msgspec.json.encode(member.read_range(request))
-        keys = member.read_range(request["failure"][0]["request_range"])
-        return 200, msgspec.json.encode({"header": keys.header, "responses": [{"response_range": keys}]})
+        return members[URLS.index(url.partition("/v3")[0])].answer_request(url, body)
 
     monkeypatch.setattr(etcd_store, "send_http_request", send_request)
     return members
@@ -96,6 +107,32 @@ async def test_no_minority_of_stale_or_stopped_members_affects_a_read(store, mon
         assert await store.read_snapshot() == {"round": Entry(b"second", 2)}
         members = {url: FakeMember() for url in urls if url == urls[0] or url not in minority}
         assert await store.read_snapshot() == {"round": Entry(b"first", 1)}
+
+
+@pytest.mark.parametrize("has_own_member", [False, True])
+@pytest.mark.parametrize("after_revision", [0, 1])
+async def test_two_resumed_snapshots_of_three_voters_confirm_nothing_for_a_list_of_five(
+    monkeypatch, has_own_member, after_revision
+):
+    addresses = [ReplicaAddress(f"replica-{index}", "127.0.0.1", 10 * index + 1) for index in range(5)]
+    urls = [address.etcd_client_url for address in addresses]
+    earlier = Membership(generation=1, partition_count=1, members=tuple(map(Member, addresses[:3])))
+    current = earlier.build_successor(members=tuple(map(Member, addresses)))
+    resumed = FakeMember([b"first", b"diverged"], membership=earlier)
+    members = dict.fromkeys(urls, FakeMember([b"first", b"second"], membership=current))
+    members |= dict.fromkeys(urls[:2], resumed)
+
+    async def send_request(session, url, timeout_s, body, **_):
+        return members[url.partition("/v3")[0]].answer_request(url, body)
+
+    monkeypatch.setattr(etcd_store, "send_http_request", send_request)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    store = etcd_store.EtcdStore([urls[4], urls[0]], context, current, has_own_member)
+    for send_operation in (store.read_snapshot, partial(store.compare_and_swap, {}, {})):
+        store._url_index = 1  # As after a failure of the first member.
+        with pytest.raises(UnavailableError, match="no further etcd member confirms"):
+            await send_operation(after_revision)
+    await store.close()
 
 
 async def test_one_diverged_witness_is_replaced_by_another(members, store):

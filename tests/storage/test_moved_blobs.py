@@ -21,25 +21,31 @@ from tests.support.waiting import wait_until
 
 @pytest.fixture
 async def start_replicas(tmp_path, monkeypatch):
-    """Start three sources and one target for each further cluster id."""
+    """Start three sources and one target for each further cluster id. The last of `lists` is in force."""
     monkeypatch.setattr("joulefed.runtime.retries.RETRY_INTERVAL_S", 0.01)
     authority = Authority.create(tmp_path / "authority")
 
-    async def start(cluster_ids, lost_name=None):
+    async def start(cluster_ids, lost_name=None, lists=None, kept_partitions=()):
         addresses = tuple(
-            ReplicaAddress(f"r{index}", HOST, port + 4 * index) for index in range(len(cluster_ids))
+            ReplicaAddress(f"r{index}", HOST, port + 5 * index) for index in range(len(cluster_ids))
         )
-        membership = Membership(generation=2, partition_count=1, members=tuple(map(Member, addresses[:3])))
+        membership = Membership(generation=2, partition_count=2, members=tuple(map(Member, addresses[:3])))
         if addresses[3:]:
             move = Move((0,), "target", True, lost_name)
-            membership = replace(membership, groups=(Group("target", addresses[3:], ()),), moves=(move,))
+            groups = (
+                Group("source", addresses[:3], (0, *kept_partitions)),
+                Group("target", addresses[3:], ()),
+            )
+            membership = replace(membership, groups=groups, moves=(move,))
+        lists = [] if lists is None else lists
+        lists.append(membership)
         replicas = []
         for address, cluster_id in zip(addresses, cluster_ids, strict=True):
             config = build_replica_config(tmp_path / address.name, authority, addresses, 1)
             replicas.append(replica := Replica(config))
             stack.push_async_callback(replica.session.close)
             replica.session.headers[CLUSTER_HEADER] = cluster_id
-            replica.store = ReplicatedBlobStore(config, 0, replica.session, lambda: membership)
+            replica.store = ReplicatedBlobStore(config, 0, replica.session, lambda: lists[-1])
             await replica.start()
             stack.push_async_callback(replica.runner.cleanup)
             await replica.store.catch_up(is_disk_complete=True)
@@ -68,6 +74,24 @@ async def test_copy_does_not_wait_for_the_replaced_source(start_replicas):
     replaced.is_failing = True
     await target.store.copy_for_new_list()
     assert target.has_blob(ref)
+
+
+async def test_a_silent_source_that_stays_delays_no_move_and_hands_over_the_only_copy(start_replicas):
+    lists = []
+    first, silent, _, target = await start_replicas("1111", lists=lists, kept_partitions=(1,))
+    ref = store_blob([first, silent], 1, b"acknowledged")
+    Path(first.disk.get_path(ref)).write_bytes(b"corrupt")
+    silent.is_failing = True
+    await target.store.copy_for_new_list()
+    assert not target.has_blob(ref)
+    groups = tuple(replace(item, partitions=(1 - index,)) for index, item in enumerate(lists[0].groups))
+    lists.append(lists[0].build_successor(groups=groups, moves=()))
+    target.is_failing = True
+    with pytest.raises(UnavailableError, match="no majority of r3"):
+        await silent.store.delete_if_moved()
+    target.is_failing = False
+    await silent.store.delete_if_moved()
+    assert target.has_blob(ref) and not silent.has_blob(ref)
 
 
 async def test_workers_from_before_a_restore_count_in_no_majority_and_copy_nothing(start_replicas):

@@ -193,8 +193,17 @@ class GroupModel:
                 for item in machines
                 if item.is_damaged or blob in item.blobs or blob in item.corrupt_blobs
             ]
-            if not is_majority(holders, lists[blob[0]]):
+            if not is_majority(holders, lists[blob[0]]) and not self._awaits_hand_over(blob, membership):
                 raise LostWriteError(f"{blob} is only on {holders} in {membership}")
+
+    def _awaits_hand_over(self, blob: Blob, membership: Membership) -> bool:
+        """A move may end without the only intact copy, if its holder stays in the cluster."""
+        names = set(membership.owner_names).union(
+            *(group.replica_names for group in membership.groups if group.partitions)
+        )
+        names -= membership.select_partition(blob[0]).storage_lists[0]
+        is_corrupt = any(blob in machine.corrupt_blobs for machine in self.machines.values())
+        return is_corrupt and any(blob in self.machines[name].blobs for name in names)
 
     def list_step_keys(self, membership: Membership) -> list[str]:
         epoch_keys = metadata.list_target_epoch_keys(membership) + metadata.list_source_epoch_keys(membership)
@@ -211,6 +220,23 @@ class GroupModel:
         yield
         self.revisions.update([*keys, *[metadata.EPOCH_KEY] * is_voter])
         machine.membership = self.membership
+
+    def hand_over_blobs(self, machine: Machine, partition: int) -> bool:
+        """Return whether a majority of the partition's replicas has answered."""
+        machine.complete_partitions.discard(partition)
+        replicas = machine.membership.select_partition(partition)
+        peers = self._select_reachable(frozenset.union(*replicas.storage_lists))
+        peers = [peer for peer in peers if partition in peer.partitions]
+        if machine.silent_turn_count or not replicas.has_storage_majority([peer.name for peer in peers]):
+            return False
+        for blob in [item for item in machine.blobs if item[0] == partition]:
+            if not is_majority(
+                [peer.name for peer in peers if blob in peer.blobs], replicas.storage_lists[0]
+            ):
+                self.step_counts["hand over"] += blob in self.committed
+                for peer in peers:
+                    peer.blobs.add(blob)
+        return True
 
     def _may_damage(self, machine: Machine) -> bool:
         damaged_names = {
@@ -305,6 +331,8 @@ class GroupModel:
 
     def _run_workers(self, machine: Machine) -> Activity:
         yield from self.raise_epochs(machine)
+        own_partitions = machine.membership.list_partitions(machine.name)
+        machine.partitions = {partition for partition, _ in machine.blobs}.difference(own_partitions)
         while True:
             membership = machine.membership
             partitions = set(membership.list_partitions(machine.name))
@@ -320,7 +348,13 @@ class GroupModel:
                     yield from self._delete_partition(machine, partition)
                 elif old_list != new_list and machine.name in new_list:
                     yield from self._copy_blobs(machine, partition, is_for_move=True)
-            machine.copied_generation = membership.generation
+                    machine.complete_partitions.add(partition)
+            if all(partition in partitions for partition, _ in machine.blobs):
+                machine.copied_generation = membership.generation
+            else:  # A later list has cancelled the hand-over, or a write has followed the deletion.
+                machine.copied_generation = max(machine.copied_generation, 0)
+                if self.membership is membership:
+                    continue
             self.check_blobs()
             while self.membership is membership:
                 yield
@@ -353,6 +387,10 @@ class GroupModel:
 
     def _delete_partition(self, machine: Machine, partition: int) -> Activity:
         if any(blob[0] == partition for blob in machine.blobs):
+            while not self.hand_over_blobs(machine, partition):
+                yield
+                if machine.membership is not self.membership:
+                    return
             yield from self._wait_turns(self.profile.deletion_delay)
             machine.blobs = {blob for blob in machine.blobs if blob[0] != partition}
             self.step_counts["delete"] += 1

@@ -24,7 +24,7 @@ def run_schedules(seeds):
 
 
 def test_no_schedule_loses_a_blob_or_leaves_a_move_unfinished():
-    kinds = {"commit", "add", "drain", "replace", "copy", "undo", "finish", "delete", "remove"}
+    kinds = {"commit", "add", "drain", "replace", "copy", "undo", "finish", "delete", "remove", "hand over"}
     assert run_schedules(range(20)).keys() == kinds
 
 
@@ -64,6 +64,7 @@ PLANTED_BUGS = {
     "step_omits_the_epoch_of_the_target": (GroupModel, "list_step_keys", omit_the_target_from_a_step),
     "step_ignores_a_restart_of_the_source": (GroupModel, "has_source_restarted", lambda _: False),
     "copy_omits_a_silent_source": (Membership, "list_awaited_sources", lambda *_: frozenset()),
+    "deletion_hands_nothing_over": (GroupModel, "hand_over_blobs", lambda *_: True),
     "step_waits_for_a_majority": (moves, "_have_all_copied", wait_for_a_majority),
     "step_accepts_outdated_reports": (moves, "_have_all_copied", accept_reports_of_any_generation),
 }
@@ -74,6 +75,8 @@ PROFILE_INDICES = {"step_omits_the_epoch_of_the_target": 3, "step_ignores_a_rest
 @pytest.mark.parametrize("name", PLANTED_BUGS)
 def test_schedules_find_the_blob_that_a_planted_bug_loses(monkeypatch, name):
     monkeypatch.setattr(*PLANTED_BUGS[name])
+    if name == "step_omits_the_epoch_of_the_target":  # The hand-over would repair that loss.
+        monkeypatch.setattr(*PLANTED_BUGS["deletion_hands_nothing_over"])
     step = len(PROFILES) if name in PROFILE_INDICES else 1
     with pytest.raises(LostWriteError):
         for seed in itertools.islice(itertools.count(PROFILE_INDICES.get(name, 0), step), 300):

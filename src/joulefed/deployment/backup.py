@@ -105,7 +105,7 @@ def restore_replica(config: ReplicaConfig, backup_directory: Path, is_alone: boo
             return source.read_blob(ref)
 
     with initialize_data_directory(config, view.round.record.digest, is_alone, backed_up):
-        if not lists[-1].is_storage_only(config.name):  # A backup has only blobs of the voters.
+        if is_alone or not lists[-1].is_storage_only(config.name):  # A backup has only blobs of the voters.
             asyncio.run(_copy_history(read_blob, view, config.data_directory))
             replace_file(config.data_directory / BACKUP_VIEW_FILE_NAME, encode_stored(view))
     return view

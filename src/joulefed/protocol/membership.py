@@ -102,7 +102,7 @@ class Move(msgspec.Struct, frozen=True):
     partitions: tuple[int, ...]
     target: Name | None  # A group, or else the voters.
     is_copying: bool = False
-    lost_name: Name | None = None  # The only replica of a source that need not answer.
+    lost_name: Name | None = None  # The only replica of an emptied source that need not answer.
 
     @property
     def description(self) -> str:
@@ -176,6 +176,13 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
         return bool(self.moves) or not all(group.partitions for group in self.groups)
 
     @property
+    def lasting_groups(self) -> tuple[Group, ...]:
+        """Those that will have partitions after the last of `moves`."""
+        names: dict[int, str | None] = {index: item.name for item in self.groups for index in item.partitions}
+        names.update((index, move.target) for move in self.moves for index in move.partitions)
+        return tuple(group for group in self.groups if group.name in names.values())
+
+    @property
     def can_be_outgrown(self) -> bool:
         """Whether all active members could have an old disk, once the others have joined."""
         return len(self.owner_names) < count_required_witnesses(len(self.members))
@@ -202,10 +209,15 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
         return self.addresses if group is None else group.replicas
 
     def list_awaited_sources(self, partition: int) -> frozenset[str]:
-        """Return who must answer while `partition` is copied: a silent one may have the only intact copy."""
+        """Return who must answer while `partition` is copied: a silent one may have the only intact copy.
+
+        The replicas of a source that lasts need not, because they hand over such a copy when they return.
+        """
         move = self.find_move(partition)
-        names = self.select_partition(partition).storage_lists[0]
-        return frozenset() if move is None else names - {move.lost_name}
+        group = self.find_group(partition)
+        if move is None or group is None or group in self.lasting_groups:
+            return frozenset()
+        return group.replica_names - {move.lost_name}
 
     def select_partition(self, partition: int) -> "Membership":
         """Return the list whose members are the replicas of `partition`, and which has no groups."""

@@ -55,11 +55,10 @@ def parse_file_name(partition: int, round_id: int, file_name: str) -> BlobRef:
     return BlobRef(partition, BlobKind(kind), round_id, digest)
 
 
-def discard_partition(data_directory: Path, partition: int) -> None:
-    """Make the blobs of `partition` disappear at one instant. `delete_discarded` then frees their space."""
-    directory = data_directory / "blobs" / str(partition)
-    with suppress(FileNotFoundError):
-        directory.rename(f"{directory}{DISCARDED_INFIX}{time.time_ns()}")
+def list_stored_partitions(data_directory: Path) -> set[int]:
+    """Include those whose deletion was interrupted."""
+    names = (path.name.partition(DISCARDED_INFIX)[0] for path in data_directory.glob("blobs/*"))
+    return {int(name) for name in names if name.isdecimal()}
 
 
 def delete_discarded(data_directory: Path) -> None:
@@ -179,8 +178,9 @@ class LocalBlobStore:
             (self._directory / str(round_id)).rmdir()
 
     def discard_blobs(self) -> None:
-        with self._directory_lock:
-            discard_partition(self._data_directory, self.partition)
+        """Make the blobs disappear at one instant. `delete_discarded` then frees their space."""
+        with self._directory_lock, suppress(FileNotFoundError):
+            self._directory.rename(f"{self._directory}{DISCARDED_INFIX}{time.time_ns()}")
         self.corrupt_refs.clear()
 
     def delete_temporary_files(self) -> None:

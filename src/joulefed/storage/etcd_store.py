@@ -4,6 +4,10 @@ One member's response is never enough. Its database may be corrupt, so that it a
 After a pause, it can answer a read from stale state. After a restore, its address may belong to another etcd
 cluster. So a second member, the *witness*, must have the same entries before a read or a swap returns.
 Any minority can be stale, so a read needs half of the members.
+
+Two machines that resume from snapshots can be a majority of an earlier list, with the same cluster id. So the
+witnesses are never those of an older list than the known one. A swap at another machine's member needs as
+many as a read, unless it has compared the member list (journal/voters.md).
 """
 
 import asyncio
@@ -154,7 +158,9 @@ class EtcdStore:
             content = await self._send_request(url + "/v3/kv/txn", body)
             response = msgspec.json.decode(content, type=_Transaction, strict=False)
             own = KeyRange(response.header, response.responses[-1].response_range.records)
-            return SwapResult(response.succeeded, await self._confirm_response(url, own, confirm_swap))
+            is_current = self._is_own_member(url) or (response.succeeded and bool(expected.get(MEMBERS_KEY)))
+            snapshot = await self._confirm_response(url, own, confirm_swap, can_be_stale=not is_current)
+            return SwapResult(response.succeeded, snapshot)
 
     async def watch_changes(self, after_revision: int) -> AsyncGenerator[Snapshot, None]:
         """etcd ends the watch if `after_revision` is compacted, or if its member has lost the leader."""
@@ -225,7 +231,7 @@ class EtcdStore:
     ) -> Snapshot:
         """Return the newest entries from enough calls of `ask_witness`. `own` is the response of `url`."""
         self._check_cluster_id(url, own.header)
-        memberships = self._list_memberships(own)
+        memberships = self._list_memberships(url, own)
         witness_urls = self._list_witness_urls(url, memberships)
         if not witness_urls:
             self._adopt_cluster_id(url, own.header)
@@ -269,14 +275,22 @@ class EtcdStore:
             f"no {ordinal} etcd member confirms the response of {url}: {'; '.join(errors)}"
         )
 
-    def _list_memberships(self, own: KeyRange) -> list[Membership]:
-        """Return the list in `own`, which may be newer, and then the known one."""
+    def _is_own_member(self, url: str) -> bool:
+        return self._has_own_member and url == self._urls[0]
+
+    def _list_memberships(self, url: str, own: KeyRange) -> list[Membership]:
+        """Return the list in `own`, which may be newer, and then the known one.
+
+        This machine's member may have an older one, which the start gate must be able to read.
+        """
         if self.membership is None:
             return []
         memberships = [self.membership]
         with suppress(msgspec.DecodeError, UnicodeError):  # No witness will confirm such a value.
             snapshot = build_snapshot(item for item in own.records if item.key == MEMBERS_KEY.encode())
-            memberships.insert(0, parse_membership(snapshot) or self.membership)
+            stated = parse_membership(snapshot) or self.membership
+            if stated.generation >= self.membership.generation or self._is_own_member(url):
+                memberships.insert(0, stated)
         return memberships
 
     def _list_witness_urls(self, url: str, memberships: Sequence[Membership]) -> list[str]:

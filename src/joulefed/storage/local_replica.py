@@ -97,7 +97,7 @@ class LocalReplica:
         await self.measure_round(round_id)
 
     def discard_blobs(self) -> None:
-        """See `blobs.discard_partition`. It blocks, so that no rename can outlive a cancellation."""
+        """See `LocalBlobStore.discard_blobs`. It blocks, so that no rename can outlive a cancellation."""
         with translate_errors(OSError, "the local disk failed", UnavailableError):
             self._store.discard_blobs()
         self.round_sizes.clear()

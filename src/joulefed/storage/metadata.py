@@ -99,7 +99,7 @@ def list_group_epoch_keys(membership: Membership, name: str) -> list[str]:
 async def increment_epoch(store: MetadataStore, key: str = EPOCH_KEY) -> None:
     """Change `key`, so that every swap that compares its earlier revision fails."""
     snapshot = await store.read_snapshot()
-    while not (result := await _swap_with_next_epoch(store, snapshot, {}, key=key)).succeeded:
+    while not (result := await _swap_with_next_epochs(store, snapshot, {}, [key])).succeeded:
         snapshot = result.snapshot
 
 
@@ -111,19 +111,23 @@ async def swap_membership(
 ) -> bool:
     """Replace the list of `snapshot`, if each key of `expected` also has that revision.
 
-    The new epoch fails each commit that counted copies by the earlier list.
+    The new epoch fails each commit that counted copies by the earlier list. A new group gets one too, because
+    an earlier group may have had its name.
     """
     values = {MEMBERS_KEY: msgspec.msgpack.encode(membership)}
-    return (await _swap_with_next_epoch(store, snapshot, values, expected)).succeeded
+    previous = parse_membership(snapshot)
+    new_groups = [item for item in membership.groups if not (previous and previous.get_group(item.name))]
+    keys = [EPOCH_KEY, *map(get_epoch_key, new_groups)]
+    return (await _swap_with_next_epochs(store, snapshot, values, keys, expected)).succeeded
 
 
-async def _swap_with_next_epoch(
+async def _swap_with_next_epochs(
     store: MetadataStore,
     snapshot: Snapshot,
     values: dict[str, bytes],
+    keys: list[str],
     expected: Mapping[str, int] | None = None,
-    key: str = EPOCH_KEY,
 ) -> SwapResult:
-    values = values | {key: b"%d" % (int(snapshot.get(key, Entry(b"0", 0)).value) + 1)}
+    values = values | {key: b"%d" % (int(snapshot.get(key, Entry(b"0", 0)).value) + 1) for key in keys}
     revisions = {written_key: get_revision(snapshot, written_key) for written_key in values}
     return await store.compare_and_swap(revisions | dict(expected or {}), values)

@@ -149,8 +149,12 @@ class PeerSet:
         has_groups = bool(self._get_cluster_membership().groups)
         return has_groups and self.get_membership().find_member(self._own_name) is None
 
-    def count_colocated_partitions(self) -> int:
-        return len(self._get_cluster_membership().list_colocated_partitions(self._partition))
+    def count_copied_partitions(self) -> int:
+        """Return how many partitions this replica may be copying at once, together with this one."""
+        membership = self._get_cluster_membership()
+        if self.is_moving_here():
+            return len(membership.moves[0].partitions)
+        return len(membership.list_colocated_partitions(self._partition))
 
     def get_ranked_peers(self) -> list[PeerReplica]:
         """Return the peers in their order of succession, but the slow and then the failing ones last."""

@@ -8,7 +8,7 @@ import asyncio
 import math
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Collection, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -74,10 +74,31 @@ class Repairer:
             await self._copy_needed_blobs(needs_every_name=not is_disk_complete)
         finally:
             self._skipped_errors = ()
-        self._local.is_complete = True
+        self._local.is_complete = not self._peer_set.has_moved_away()
 
     async def copy_for_new_list(self) -> None:
         await self._copy_needed_blobs(True, self._peer_set.list_awaited_sources())
+        self._local.is_complete = True
+
+    async def hand_over_blobs(self, write_to_majority: Callable[[BlobRef, bytes], Awaitable[object]]) -> None:
+        """Write each local blob that lacks a majority of the replicas to which the partition has moved."""
+        round_ids = await self._local.list_round_ids()
+        names = self._peer_set.get_membership().storage_lists[0]
+        peers = []
+        for peer in self._peer_set.get_peers() if round_ids else ():
+            with suppress(UnavailableError):
+                await peer.list_rounds()
+                peers.append(peer)
+        if round_ids and not is_majority([peer.name for peer in peers], names):
+            raise UnavailableError(f"no majority of {', '.join(sorted(names))} lists its blobs")
+        async for round_id, local_names, holders in self._compare_rounds(peers, round_ids):
+            lacking_names = (name for name in local_names if not is_majority(holders[name], names))
+            for ref in self._select_retained(round_id, lacking_names):
+                with suppress(BlobNotFoundError):
+                    data = await self._local.read_blob(ref)
+                    started_at_s = time.monotonic()
+                    await write_to_majority(ref, data)
+                    await self._throttle_copy(_bound_link_time(time.monotonic() - started_at_s, data))
 
     async def run_anti_entropy(self) -> None:
         """Compare the new and the locally modified rounds with each peer, and at times all rounds."""
@@ -279,8 +300,7 @@ class Repairer:
             while missing_refs:
                 read_s = await self._copy_blob(peers, missing_refs.pop())
                 if is_throttled():
-                    period_s = read_s * self._peer_set.count_colocated_partitions() / THROTTLED_TIME_FRACTION
-                    await asyncio.sleep(min(period_s - read_s, MAX_THROTTLING_DELAY_S))
+                    await self._throttle_copy(read_s)
 
         try:
             concurrency = 1 if is_throttled() else FETCH_CONCURRENCY
@@ -290,8 +310,12 @@ class Repairer:
         with suppress(UnavailableError):
             await self._local.measure_round(round_id)  # A file that was lost has been counted before.
 
+    async def _throttle_copy(self, link_time_s: float) -> None:
+        period_s = link_time_s * self._peer_set.count_copied_partitions() / THROTTLED_TIME_FRACTION
+        await asyncio.sleep(min(period_s - link_time_s, MAX_THROTTLING_DELAY_S))
+
     async def _copy_blob(self, peers: Sequence[PeerReplica], ref: BlobRef) -> float:
-        """Return the time for which the copy used the link. A small blob's read is mostly latency."""
+        """Return the time for which the copy used the link."""
         if not self._local.is_retained(ref):
             return 0.0
         final_errors: tuple[type[UnavailableError], ...] = (BlobNotFoundError, *self._skipped_errors)
@@ -305,4 +329,9 @@ class Repairer:
             return 0.0
         read_s = time.monotonic() - started_at_s
         await self._local.write_blob(ref, data)
-        return min(read_s, len(data) / MIN_TRANSFER_BYTES_PER_S)
+        return _bound_link_time(read_s, data)
+
+
+def _bound_link_time(duration_s: float, data: bytes) -> float:
+    """A small blob's transfer is mostly latency."""
+    return min(duration_s, len(data) / MIN_TRANSFER_BYTES_PER_S)

@@ -111,8 +111,12 @@ class ReplicatedBlobStore:
         await self._repairer.copy_for_new_list()
 
     async def delete_if_moved(self) -> None:
-        """Delete this replica's blobs if the partition has left it."""
+        """If the partition has left, delete its blobs here, once a majority of its replicas has them."""
         if self._peer_set.has_moved_away():
+            self._local.is_complete = False
+            await self._repairer.hand_over_blobs(
+                lambda ref, data: self.write_to_majority(ref.kind, ref.round_id, data, digest=ref.digest)
+            )
             self._local.discard_blobs()
             self._written_sizes.clear()
             await asyncio.to_thread(delete_discarded, self._data_directory)

@@ -44,8 +44,6 @@ def initialize_data_directory(
     """
     directory = config.data_directory
     cache = MembershipCache(config)
-    if is_alone and (cache.membership.groups or (backed_up and backed_up.groups)):
-        raise InputError("--alone cannot restore a cluster with groups: restore every replica that runs etcd")
     is_single = is_alone or cache.membership.addresses == (config.address,)
     runs_etcd = not is_single and not cache.membership.is_storage_only(config.name)
     if runs_etcd:
@@ -92,7 +90,7 @@ def list_data_files(data_directory: Path) -> list[Path]:
 def list_known_memberships(config: ReplicaConfig, backed_up: Membership | None) -> list[Membership]:
     """Return the bundle's list, and `backed_up` if it has this replica. The newer one is last."""
     lists = [MembershipCache(config).membership]
-    if backed_up and config.address in backed_up.addresses:
+    if backed_up and (config.address in backed_up.addresses or backed_up.is_storage_only(config.name)):
         lists.append(backed_up)
     return sorted(lists, key=lambda item: item.generation)
 
@@ -100,10 +98,12 @@ def list_known_memberships(config: ReplicaConfig, backed_up: Membership | None) 
 def _remove_peers(config: ReplicaConfig, cache: MembershipCache, backed_up: Membership | None) -> None:
     lists = list_known_memberships(config, backed_up)
     known = lists[-1]
-    names = (item.removed_names | {member.name for member in item.members} for item in lists)
+    names = (item.removed_names | {member.name for member in item.all_members} for item in lists)
     removed_names = frozenset().union(*names) - {config.name}
     cache.adopt_membership(
-        known.build_successor(members=(Member(config.address),), removed_names=removed_names)
+        known.build_successor(
+            members=(Member(config.address),), removed_names=removed_names, groups=(), moves=()
+        )
     )
     if cache.stored_generation <= known.generation:
         raise InputError(f"cannot write {cache.path}")

@@ -16,6 +16,7 @@ from joulefed.protocol.codec import rank_replicas
 from joulefed.protocol.membership import Group, Membership
 from joulefed.runtime.limits import count_cores
 from joulefed.runtime.tasks import wait_for_first
+from joulefed.storage.blobs import list_stored_partitions
 from joulefed.supervisor.processes import set_parent_death_signal, stop_process
 from joulefed.supervisor.start_gate.gate import Signal
 
@@ -31,22 +32,26 @@ logger = structlog.get_logger()
 
 
 def assign_partitions(
-    config: ReplicaConfig, membership: Membership, running: Collection[int] = ()
+    config: ReplicaConfig, membership: Membership, running: Collection[int] = (), stored: Collection[int] = ()
 ) -> list[list[int]]:
-    """Return the partitions of each process to start, given those that are `running`.
+    """Return the partitions of each process to start, given those that are `running`, and on the disk.
 
     A process serves only once all of its partitions have caught up. So none has partitions of two groups, or
-    a group without its majority would stop the other.
+    a group without its majority would stop the other. One more process hands over and deletes the partitions
+    that have left while no worker ran.
     """
+    partitions = membership.list_partitions(config.name)
+    moved = sorted(
+        set(range(membership.partition_count)).intersection(stored).difference(partitions, running)
+    )
     by_group: defaultdict[Group | None, list[int]] = defaultdict(list)
-    for partition in membership.list_partitions(config.name):
+    for partition in partitions:
         if partition not in running:
             by_group[membership.find_group(partition)].append(partition)
-    return [
-        process_partitions
-        for partitions in by_group.values()
-        for process_partitions in _divide_partitions(config, membership, partitions)
+    processes = [
+        item for share in by_group.values() for item in _divide_partitions(config, membership, share)
     ]
+    return [*processes, moved] if moved else processes
 
 
 def _divide_partitions(
@@ -135,10 +140,11 @@ class WorkerGroup:
         self, membership: Membership, is_disk_complete: bool
     ) -> list[asyncio.subprocess.Process]:
         processes = []
-        for partitions in assign_partitions(self._config, membership, self._partitions):
+        stored = list_stored_partitions(self._config.data_directory)
+        for partitions in assign_partitions(self._config, membership, self._partitions, stored):
             options = ["--complete-disk"] if is_disk_complete else []
             # On any replica, gateways ask the port of partition 0 for the time and for the member list.
-            if not self._partitions and membership.is_storage_only(self._config.name):
+            if not self._partitions and 0 not in stored and membership.is_storage_only(self._config.name):
                 options.append("--first-port")
             self._partitions.update(partitions)
             own_socket, worker_socket = socket.socketpair()

@@ -18,7 +18,7 @@ from joulefed.errors import UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.membership import Membership
 from joulefed.runtime.retries import retry_until_available
-from joulefed.runtime.tasks import wait_for_first
+from joulefed.runtime.tasks import gather_or_cancel, wait_for_first
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.factory import list_etcd_urls
 from joulefed.storage.metadata import (
@@ -96,9 +96,16 @@ class MemberFollower:
         membership: Membership,
         report_copied: Callable[[int], None],
     ) -> None:
-        for partition, store in stores.items():  # One at a time leaves the open round most of the process.
+        moving_stores = []
+        for partition, store in stores.items():
             await retry_until_available(store.delete_if_moved)
             old_list, new_list = membership.select_partition(partition).storage_lists
-            if old_list != new_list and self._config.name in new_list:
+            if old_list == new_list or self._config.name not in new_list:
+                continue
+            if membership.find_move(partition):
+                moving_stores.append(store)
+            else:  # One at a time leaves the open round most of the process.
                 await store.copy_for_new_list()
+        # A move is always throttled, and its partitions share that budget.
+        await gather_or_cancel(*(store.copy_for_new_list() for store in moving_stores))
         report_copied(membership.generation)

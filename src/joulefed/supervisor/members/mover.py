@@ -20,6 +20,15 @@ from joulefed.supervisor.start_gate.driver import GateDriver
 MIN_LIST_AGE_S = 3.0  # The source's workers send their gateways one list before the next can remove them.
 
 
+def list_awaited_names(membership: Membership) -> set[str]:
+    """Return the replicas on whose reports the next step depends."""
+    names: set[str] = set()
+    for move in membership.moves[:1]:
+        names.update(address.name for address in membership.list_target_replicas(move))
+        names.update(*map(membership.list_awaited_sources, move.partitions))
+    return names
+
+
 class Mover:
     def __init__(self, driver: GateDriver) -> None:
         self._driver = driver
@@ -29,10 +38,9 @@ class Mover:
     async def take_step(self, snapshot: Snapshot, membership: Membership) -> None:
         """`snapshot` has `membership`, and precedes the reports, as the comparison of the epoch requires."""
         driver = self._driver
-        targets = [
-            address for move in membership.moves[:1] for address in membership.list_target_replicas(move)
-        ]
-        reports = (await driver.poll_peers(targets)).reports
+        names = list_awaited_names(membership)
+        addresses = [member.address for member in membership.all_members if member.name in names]
+        reports = (await driver.poll_peers(addresses)).reports
         source_keys = list_source_epoch_keys(membership)
         has_restarted = any(
             get_revision(snapshot, key) > snapshot[MEMBERS_KEY].revision for key in source_keys

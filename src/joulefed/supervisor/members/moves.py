@@ -10,8 +10,12 @@ moves. Any voter then takes the next step with a swap, so they go on after an in
 
 Each step waits for the reports of *all* replicas of the target, and its swap compares the target's epoch from
 before those reports. So none of them is still deleting the partition after an earlier move, and none is
-catching up from a source that is about to delete it. The copy asks every replica of the source, except one
-that the operator names, and is repeated if any of them has restarted meanwhile, perhaps with another disk.
+catching up from a source that is about to delete it. The copy is repeated if a replica of the source has
+restarted meanwhile, perhaps with another disk.
+
+A silent replica of the source may have the only intact copy of a blob. So before it deletes a partition, a
+replica *hands over* the blobs that lack a majority of the new list. One that is about to be removed cannot do
+that later, so the move waits for it, unless the operator has named it.
 """
 
 import itertools
@@ -137,7 +141,7 @@ def choose_next_step(
         return None
     if not move.is_copying or has_source_restarted:
         return membership.build_successor(moves=(replace(move, is_copying=True), *later_moves))
-    if not may_change_owners:
+    if not (may_change_owners and _have_sources_handed_over(membership, reports)):
         return None
     groups = []
     for group in membership.groups:
@@ -149,6 +153,13 @@ def choose_next_step(
 
 def _have_all_copied(names: set[str], reports: Reports, generation: int) -> bool:
     return names <= select_copied(reports, generation)
+
+
+def _have_sources_handed_over(membership: Membership, reports: Reports) -> bool:
+    """Those of earlier moves. Beside a lost replica, the others may be unable to start their workers."""
+    move = membership.moves[0]
+    names = frozenset().union(*map(membership.list_awaited_sources, move.partitions))
+    return move.lost_name is not None or names <= select_copied(reports, membership.generation)
 
 
 def _delete_empty_groups(membership: Membership) -> Membership | None:

@@ -12,7 +12,6 @@ A pilot has no peer to compare its disk with, so it permits its own start, unles
 import asyncio
 import contextlib
 import secrets
-import threading
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
@@ -31,7 +30,6 @@ from joulefed.runtime.file_identity import is_file_copy, write_identity_file
 from joulefed.runtime.retries import RETRY_INTERVAL_S, Backoff, retry_until_available
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.runtime.timeouts import wait_for_tick
-from joulefed.storage.blobs import delete_discarded, discard_partition
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.factory import SQLITE_FILE_NAME
 from joulefed.storage.metadata import (
@@ -47,6 +45,11 @@ from joulefed.storage.pilot_marker import get_pilot_marker_path, is_bootstrap_re
 from joulefed.storage.sqlite_store import SqliteStore
 from joulefed.supervisor.checks import wait_for_check
 from joulefed.supervisor.disk_probe import find_disk_error
+from joulefed.supervisor.start_gate.blob_markers import (
+    bind_blobs_to_cluster,
+    has_stop_proof,
+    write_stop_proof,
+)
 from joulefed.supervisor.start_gate.client import GateClient, GateStatus, PeerStatuses
 from joulefed.supervisor.start_gate.gate import (
     Disk,
@@ -66,6 +69,7 @@ MAX_BACKOFF_S = 4.0
 BACKOFF_RESET_S = 20.0
 METADATA_POLL_INTERVAL_S = 1.0
 METADATA_WATCH_TIMEOUT_S = 20.0
+STOP_READ_TIMEOUT_S = 0.5
 FAILURE_SIGNALS = (Signal.RESTART_NEEDED, Signal.ETCD_FAILED, Signal.WORKER_EXITED)
 logger = structlog.get_logger()
 
@@ -102,6 +106,11 @@ class GateDriver(ABC):
     @property
     def peers(self) -> list[ReplicaAddress]:
         return [address for address in self.membership.addresses if address.name != self.config.name]
+
+    @property
+    def group_peers(self) -> list[ReplicaAddress]:
+        groups = (group for group in self.membership.groups if self.config.name in group.replica_names)
+        return list({address for group in groups for address in group.replicas} - {self.config.address})
 
     @property
     def pending_serials(self) -> frozenset[str]:
@@ -230,7 +239,22 @@ class GateDriver(ABC):
                     await backoff.wait_after_failure(MIN_BACKOFF_S)
         finally:
             await self._workers.stop()
+            await self._leave_blob_proof()
             await self.close()
+
+    async def _leave_blob_proof(self) -> None:
+        if self.membership.groups and self.state.is_disk_complete:
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                await asyncio.wait_for(self.read_metadata(), STOP_READ_TIMEOUT_S)
+            with contextlib.suppress(OSError):
+                write_stop_proof(self.config, self.snapshot)
+
+    async def _must_use_blob_proof(self) -> bool:
+        """Return whether the disk is proven complete, and a peer is silent. A catch-up would verify more."""
+        if not has_stop_proof(self.config, self.snapshot):
+            return False
+        statuses = await self.client.fetch_statuses(self.group_peers)
+        return None in statuses.phases.values()
 
     async def _confirm_members(self) -> Signal:
         """End a catch-up. Machines from before a growth permit each other's start, so ask the later ones."""
@@ -259,24 +283,16 @@ class GateDriver(ABC):
     async def _supervise_workers(self) -> Signal:
         """Run the workers until one exits, or the partition count changes."""
         partition_count = self.membership.partition_count
-        self._discard_moved_partitions()
+        if isinstance(self.store, EtcdStore):
+            await asyncio.to_thread(bind_blobs_to_cluster, self.config, self.store.cluster_id)
+        is_disk_complete = self.state.is_disk_complete or await self._must_use_blob_proof()
         self._workers.adopt_membership(self.membership)
         return await wait_for_first(
-            self._workers.run_until_exit(self.state.is_disk_complete, self._record_complete_disk),
+            self._workers.run_until_exit(is_disk_complete, self._record_complete_disk),
             self._follow_metadata(partition_count),
             self._probe_disk(),
             self._adopt_confirmation(),
         )
-
-    def _discard_moved_partitions(self) -> None:
-        """Those that have left while no worker ran. The bundle's list alone could be outdated."""
-        membership, directory = self.membership, self.config.data_directory
-        if membership.groups and parse_membership(self.snapshot) == membership:
-            for partition in set(range(membership.partition_count)).difference(
-                membership.list_partitions(self.config.name)
-            ):
-                discard_partition(directory, partition)
-            threading.Thread(target=delete_discarded, args=[directory], daemon=True).start()
 
     async def _adopt_confirmation(self) -> NoReturn:
         """A request that confirms one replica confirms all, and so does a peer that has kept running."""

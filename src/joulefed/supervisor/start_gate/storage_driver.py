@@ -15,18 +15,15 @@ from msgspec.structs import replace
 from joulefed.config import ReplicaConfig
 from joulefed.errors import UnavailableError
 from joulefed.membership_cache import MembershipCache
-from joulefed.runtime.fsync import replace_file
 from joulefed.runtime.retries import RETRY_INTERVAL_S, retry_until_available
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.factory import open_etcd_store
-from joulefed.supervisor.bootstrap import set_aside_blobs
 from joulefed.supervisor.start_gate.client import GateStatus
 from joulefed.supervisor.start_gate.driver import GateDriver
 from joulefed.supervisor.start_gate.gate import Disk, Event, GateState, Phase, RaftPosition, Signal
 from joulefed.supervisor.workers import WorkerGroup
 
-CLUSTER_ID_FILE_NAME = "etcd-cluster-id"
 VOTER_POLL_INTERVAL_S = 2.0
 
 
@@ -45,7 +42,6 @@ class StorageGateDriver(GateDriver):
             case Phase.STARTING | Phase.JOINING:
                 await self._connect_to_voters()
                 await retry_until_available(self.read_metadata)
-                await asyncio.to_thread(self._bind_blobs_to_cluster)
                 return Signal.CAUGHT_UP
             case Phase.SERVING:
                 return await wait_for_first(self._supervise_workers(), self._wait_for_other_cluster())
@@ -101,23 +97,3 @@ class StorageGateDriver(GateDriver):
                 await store.read_snapshot()
                 return True
         return False
-
-    def _bind_blobs_to_cluster(self) -> None:
-        """Set aside the blobs if they are of another etcd cluster. A damaged file proves nothing."""
-        path = self.config.data_directory / CLUSTER_ID_FILE_NAME
-        stored = path.read_bytes() if path.exists() else b""
-        expected = _encode_cluster_id(self.store.cluster_id)
-        if stored != expected:
-            if _is_intact(stored):
-                set_aside_blobs(self.config)
-            replace_file(path, expected)
-
-
-def _encode_cluster_id(cluster_id: int) -> bytes:
-    """The id is written twice, so that damage cannot turn it into another."""
-    return b"%016x\n" % cluster_id * 2
-
-
-def _is_intact(content: bytes) -> bool:
-    lines = content.split()
-    return len(lines) == 2 and lines[0] == lines[1]

@@ -20,6 +20,7 @@ from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Request, Retry
 from joulefed.protocol.outcomes import RetryCause
 from joulefed.protocol.streams import (
+    MEMBERS_ID,
     NOTICE_ID,
     PEER_PROTOCOL_NAME,
     ForwardedRequest,
@@ -146,6 +147,9 @@ class Forwarder:
     def _open_stream(self) -> None:
         if self._has_work and (url := self._get_owner_url()):
             self._stream, self._returned_ids = _PeerStream(self._context, url, self._handle_reply), []
+            generation = self._worker.cluster_membership.generation
+            if generation:  # An owner that has resumed from an earlier snapshot then refuses the requests.
+                self._stream.send_frame(MEMBERS_ID, generation.to_bytes(8, "little"))
             self._stream.send_probe()
             for request_id, held in self._requests.items():
                 self._stream.send_frame(request_id, held.message)
