@@ -113,13 +113,15 @@ def test_short_queue_shrinks_only_the_larger_of_two_windows():
     assert windows[1].window_bytes < MAX_WINDOW_BYTES
 
 
-def test_rate_counts_the_real_size_of_a_batch_that_was_sealed_after_its_admission():
+def test_rate_counts_the_real_sizes_of_batches_that_were_sealed_after_their_admission():
     window = fill_window(2)
     (upload,) = window.admit_uploads(SIZE_BYTES, 0.0)
     estimated_s = window.get_admission_time()
-    window.end_reservation(upload.key, SIZE_BYTES // 4)
-    assert window.get_admission_time() == pytest.approx(estimated_s - 0.75)
-    assert window.list_gateways() == [1]
+    for key in ("first model", "second model"):
+        window.end_reservation(upload.key)
+        window.record_arrival(Upload(key, 0, SIZE_BYTES // 4, 1), 0.1)
+    assert window.get_admission_time() == pytest.approx(estimated_s - 0.5)
+    assert upload.key not in window.uploads
 
 
 def test_gap_between_reports_grows_with_a_backlog_and_ends_with_it():

@@ -108,15 +108,17 @@ class UploadWindow:
     def reset_upload_counts(self) -> None:
         self._upload_counts.clear()
 
-    def end_reservation(self, key: Hashable, size_bytes: int) -> None:
-        """A batch of `size_bytes` has arrived for the admitted request `key`, whose size was an estimate."""
+    def end_reservation(self, key: Hashable) -> None:
+        """Undo the admission of `key`, if any. The batches that it stood for count from their arrival."""
         upload = self.uploads.get(key)
         if upload is not None and upload.phase is UploadPhase.ADMITTED:
-            self._next_admission_s += (size_bytes - upload.size_bytes) / self._bytes_per_s
+            self._next_admission_s -= upload.size_bytes / self._bytes_per_s
             self.remove_upload(key)
 
     def record_arrival(self, upload: Upload, now_s: float) -> None:
         """Replace the entry of a batch that has arrived, which need not have been admitted."""
+        self.end_reservation(upload.key)
+        self._next_admission_s += upload.size_bytes / self._bytes_per_s
         self.remove_upload(upload.key)
         self.uploads[upload.key] = upload
         self._count_upload(upload, UploadPhase.RECEIVED, now_s)

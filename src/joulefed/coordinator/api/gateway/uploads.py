@@ -56,7 +56,7 @@ class UploadAdmission:
 
     def track_batch(self, sender: Identity, batch: Batch, send_reply: ReplyCallback) -> ReplyCallback:
         """Count `batch` in the window until the returned function sends its reply."""
-        self._window.end_reservation((sender.serial, batch.round_id, None), measure_content_size(batch))
+        self._window.end_reservation((sender.serial, batch.round_id, None))
         if self._worker.owner is None or not needs_admission(batch):
             return send_reply
         commit_interval_s = self._worker.owner.commit_interval_s
