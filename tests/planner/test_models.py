@@ -2,9 +2,10 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from joulefed.planner.ledger.guard import BudgetViolationError, check_plan
-from joulefed.planner.models import is_round_complete, order_models
+from joulefed.planner.models import find_pursued_models, is_round_complete, order_models
 from joulefed.planner.quorum import choose_quorums
 from joulefed.planner.types import ModelForecast, ModelQuota, PartitionForecast, Plan, RoundSpec
 from joulefed.protocol.outcomes import Mode, PolicyName
@@ -104,12 +105,45 @@ def test_no_farm_exceeds_its_share_of_any_model_unless_the_others_are_too_small(
 
 
 def test_higher_priority_wins_a_trial_farm_that_cannot_supply_two_candidates():
-    models = add_models(*(f"quorum = 35, farm_fraction = 0.45, priority = {value}" for value in (-2, -1)))
-    world = build_world("fleet.farm_sizes = [100, 100, 100, 100]\nround.quorum = 40", models)
+    world = build_trial_world(
+        *(f"quorum = 35, farm_fraction = 0.45, priority = {value}" for value in (-2, -1))
+    )
     assert world.model_bits.tolist() == [7, 1, 1, 1]
     simulation = Simulation(world)
     outcomes = [simulation.run_round().model_outcomes for _ in range(4)]
     assert outcomes[1:] == [{0: True, 1: False, 2: True}] * 3
+
+
+def build_trial_world(*tables):
+    """Return four farms. Only the first, with 60 slots, has the models with `farm_fraction = 0.45`."""
+    return build_world("fleet.farm_sizes = [100, 100, 100, 100]\nround.quorum = 40", add_models(*tables))
+
+
+@pytest.mark.parametrize(("quorum", "min_version_count"), [(15, 16), (22, 9)])
+def test_trials_share_one_farm_of_a_partitioned_fleet(quorum, min_version_count):
+    world = build_trial_world(*[f"quorum = {quorum}, farm_fraction = 0.45"] * 3)
+    measures, _ = run_rounds(world, None, 6, PartitionedPlanner(2))
+    default_count, *trial_counts = count_versions(measures)
+    assert default_count == 6
+    assert sum(trial_counts) >= min_version_count
+
+
+def test_third_model_that_needs_the_same_farm_is_not_pursued_beside_one_that_has_the_whole_fleet():
+    models = [ModelQuota(model_id, 25) for model_id in range(1, 5)]
+    totals = [ModelForecast(possible_count=400, joint_count=400, joint_offload_count=400)]
+    for position in range(1, 4):
+        pair_counts = (400, *[60] * (position - 1))
+        totals.append(replace(totals[0], possible_count=60, pair_counts=pair_counts))
+    assert find_pursued_models(models, totals) == [True, True, True, False]
+    totals[3] = replace(totals[3], pair_counts=(400, 120, 120))  # It has a farm of its own.
+    assert find_pursued_models(models, totals) == [True] * 4
+
+
+def test_small_quorums_get_a_margin_under_the_batch_policy():
+    world = build_world(f"seed = 1\n{FLEET}", add_models(*["quorum = 3"] * 3))
+    measures, _ = run_rounds(world, PolicyName.BATCH, 9)
+    assert count_versions(measures) == [9] * 4
+    assert measures.publish_delay_p99_s < 100
 
 
 def test_round_waits_for_the_sensors_that_return_after_an_outage_and_an_empty_partition_plans():

@@ -74,7 +74,8 @@ def find_pursued_models(models: Sequence[ModelQuota], totals: Sequence[ModelFore
         earlier = [other for other in range(position) if is_pursued[other]]
         # The possible jobs of a set of models must supply this model and the pursued ones in that set.
         sets = [(total.possible_count, []), (total.joint_count, earlier)]
-        sets += [(count, [other]) for other, count in enumerate(total.pair_counts) if other in earlier]
+        if total.pair_counts:
+            sets += [_find_competitors(models, totals, position, other, earlier) for other in earlier]
         if not model.is_local:
             sets.append(
                 (total.joint_offload_count, [other for other in earlier if not models[other].is_local])
@@ -85,6 +86,33 @@ def find_pursued_models(models: Sequence[ModelQuota], totals: Sequence[ModelFore
         )
         is_pursued.append(is_reachable or total.accepted_count + total.pending_count >= model.quorum)
     return is_pursued
+
+
+def _find_competitors(
+    models: Sequence[ModelQuota],
+    totals: Sequence[ModelForecast],
+    position: int,
+    other: int,
+    earlier: list[int],
+) -> tuple[float, list[int]]:
+    """Return a bound on the jobs of a set of models, and its members besides the one at `position`.
+
+    The set has `other`, and each of `earlier` that lacks more updates than its further sensors can supply.
+    A model adds no more jobs to the set than to any one member, so the counts of pairs suffice.
+    """
+    job_count = totals[position].pair_counts[other]
+    members = [other]
+    if job_count == math.inf:
+        return job_count, members
+    largest = max(position, other, key=lambda member: totals[member].possible_count)
+    for third in earlier:
+        if third != other:
+            pair_count = totals[max(third, largest)].pair_counts[min(third, largest)]
+            added_count = max(pair_count - totals[largest].possible_count, 0)
+            if added_count < models[third].quorum - totals[third].expected_count:
+                job_count += added_count
+                members.append(third)
+    return job_count, members
 
 
 def _can_supply(job_count: float, models: Sequence[tuple[ModelQuota, ModelForecast]]) -> bool:

@@ -24,12 +24,14 @@ from joulefed.planner.arrays import find_row_minimums, hash_to_unit_interval
 from joulefed.planner.estimates.history import DEFAULT_SUCCESS_RATE
 from joulefed.planner.estimates.round_state import FORECAST_FRACTION, MIN_INTERVAL_S, RoundState
 from joulefed.planner.ledger.tables import JobPhase
+from joulefed.planner.models import MARGIN_SIGMA_COUNT
 from joulefed.planner.policies.priorities import prefer_least_wear, prioritize_sensors
 from joulefed.planner.selection.admission import Admission
 from joulefed.planner.selection.demand import Demand
 from joulefed.planner.selection.forecast import Forecast
 from joulefed.planner.selection.options import Options
 from joulefed.planner.selection.snapshot import Snapshot
+from joulefed.planner.selection.target import compute_margin
 from joulefed.planner.types import Floats, ModelQuota
 from joulefed.protocol.outcomes import DecisionReason
 from joulefed.protocol.sensor_timing import DURATION_MARGIN, IDLE_PRIORITY_SCALE, REQUEST_LEAD_S
@@ -240,12 +242,18 @@ def _compute_horizons(state: RoundState, options: Options) -> Floats:
     return np.asarray(state.spec.settings.close_after_s - DURATION_MARGIN * options.duration_s)
 
 
+def _add_loss_margin(quorum: int) -> float:
+    """A round waits for the floor if any model loses its margin, which must not shrink with a quorum."""
+    margin = compute_margin(quorum, 0.0, 1 - DEFAULT_SUCCESS_RATE, MARGIN_SIGMA_COUNT)
+    return max(OVER_SELECTION * quorum, (quorum + margin) / DEFAULT_SUCCESS_RATE)
+
+
 def _fill_each_model(snapshot: Snapshot, demand: Demand, admission: Admission) -> float:
     """Fill the models' quorums, and then their margins. Return how many jobs are still lacking."""
     state, counts = snapshot.state, Counter[ModelQuota]()
-    for factor in (1.0, OVER_SELECTION):
+    for count_jobs in (float, _add_loss_margin):
         lacking_count = 0.0
-        for model, quota in demand.list_job_quotas(factor):
+        for model, quota in demand.list_job_quotas(count_jobs):
             if quota > counts[model]:
                 start = len(admission.jobs)
                 state.served_bits = model.bit

@@ -6,7 +6,7 @@ trains one model has no `Demand`.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import compress
 
 import numpy as np
@@ -111,7 +111,11 @@ class Demand:
             for items in (self.own_forecasts, self.totals)
         )
         if not np.isfinite(totals).all():
-            return np.full(len(own), 1 / self._partition_count if plan_share is None else plan_share)
+            shares = np.full(len(own), 1 / self._partition_count if plan_share is None else plan_share)
+            # A trial's farms can all be in this partition, or in others.
+            shares[own[:, 0] == 0] = 0.0
+            shares[(own[:, 0] == totals[:, 0]) & (own[:, 0] > 0) & np.isfinite(own[:, 0])] = 1.0
+            return shares
         peers = totals - own
         if plan_share is None:
             plan_share = own[0, 1] / max(totals[0, 1], 1e-9)
@@ -119,8 +123,8 @@ class Demand:
         peer_counts = (1 - plan_share) * peers[:, 0] / peers[:, 1].clip(1e-9)
         return np.asarray(own_counts / (own_counts + peer_counts))
 
-    def list_job_quotas(self, factor: float) -> list[tuple[ModelQuota, int]]:
-        """Return each served model's further jobs here for `factor` times its quorum, the scarcest first."""
+    def list_job_quotas(self, count_jobs: Callable[[int], float]) -> list[tuple[ModelQuota, int]]:
+        """Return each served model's further jobs here, the scarcest first. It gets `count_jobs(quorum)`."""
         quotas = []
         for position in self._get_totals("possible_count").argsort(kind="stable").tolist():
             own_count, total_count = (
@@ -131,7 +135,7 @@ class Demand:
             model = self.models[position]
             job_count = int(self._job_counts[position] + self.added_counts[position])
             if self.is_served[position]:
-                quotas.append((model, math.ceil(factor * model.quorum * share - 1e-9) - job_count))
+                quotas.append((model, math.ceil(count_jobs(model.quorum) * share - 1e-9) - job_count))
         return quotas
 
     def build_forecasts(self) -> tuple[ModelForecast, ...]:

@@ -90,8 +90,10 @@ def _draw_models(demand: Demand, sensors: Indexes, bits: Indexes) -> Indexes:
     is_whole = table.capacity.mean() <= MAX_WHOLE_FARM_FRACTION * min_quorum
     indexes = np.array([model.index for model in demand.models])
     keys = (farms if is_whole else sensors)[:, None] * len(indexes) + np.arange(len(indexes))
-    possible_counts = np.array([own.possible_count for own in demand.own_forecasts]).clip(1, 1e9)
-    weights = (demand.quotas + 1e-6) / possible_counts
+    possible_counts = np.array([own.possible_count for own in demand.own_forecasts]).clip(1)
+    weights = demand.quotas + 1e-6
+    if np.isfinite(possible_counts).all():  # Otherwise the finite ones count slots, not sensors.
+        weights /= possible_counts
     scores = -np.log(hash_to_unit_interval(keys, state.salt + 8)) / weights
     drawn: Indexes = indexes[np.where(bits[:, None] >> indexes & 1, scores, np.inf).argmin(axis=1)]
     if is_whole:

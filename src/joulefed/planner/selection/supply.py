@@ -54,6 +54,9 @@ class Supply:
         slot_counts = np.minimum(state.slot_counts, core_counts.clip(0))
         self._slot_counts = np.bincount(table.farm + 1, slot_counts, len(job_counts) + 1)[1:]
         self._local_bits = state.local_bits
+        self._gateway_bits = ledger.get_model_bits()
+        offload_counts = np.bincount(progress.gateways[~progress.is_local], minlength=table.row_count)
+        self._unused_slot_counts = (table.capacity - offload_counts).clip(0)
         self._patterns = np.flatnonzero(np.bincount(self._offload_bits))
         self._counts: dict[tuple[bytes, bool], Floats] = {}  # Most sets of models have the same sensors.
         # The models for which sensors that nobody knows yet may check in.
@@ -69,7 +72,12 @@ class Supply:
     def count_jobs(self, model_bits: int) -> float:
         """Return the most jobs that the models in `model_bits` can get together."""
         counts = self.count_farm_jobs(model_bits)
-        return math.inf if counts is None else math.ceil(float(counts.sum()) - 1e-6)
+        if counts is not None:
+            return math.ceil(float(counts.sum()) - 1e-6)
+        if model_bits & self._local_bits:
+            return math.inf
+        # However many sensors are unknown, their jobs need the slots of gateways that run these models.
+        return int(self._unused_slot_counts @ (self._gateway_bits & model_bits != 0))
 
     def count_farm_jobs(self, model_bits: int) -> Floats | None:
         """Return the same by farm, or None while it is unknown."""

@@ -38,6 +38,7 @@ class Outboxes:
         self._slot_free_s = np.zeros(gateway_count)
         self._hold_until_s = np.zeros(gateway_count)
         self._gap_s = np.zeros(gateway_count)
+        self._sent_at_s = np.full(gateway_count, -np.inf)  # Of the last batch.
         self._not_before_s = np.zeros(gateway_count)
         self.has_large_batches = False
         self._batch_counts = np.zeros(gateway_count, dtype=np.int64)
@@ -61,9 +62,12 @@ class Outboxes:
 
     def set_large_holds(self, holds: Records) -> None:
         """`holds` has HOLD_DTYPE."""
-        self._gap_s[holds["gateway"]] = holds["gap_s"]
+        gateways = holds["gateway"]
+        self._gap_s[gateways] = holds["gap_s"]
+        next_s = np.maximum(self._sent_at_s[gateways], holds["hold_until_s"]) + holds["gap_s"]
+        self._not_before_s[gateways] = np.minimum(self._not_before_s[gateways], next_s)
         self.has_large_batches = True
-        self.set_holds(holds["gateway"], holds["hold_until_s"])
+        self.set_holds(gateways, holds["hold_until_s"])
 
     def record_results(self, sensors: Indexes, known_s: Floats) -> None:
         self._result_s[sensors] = known_s
@@ -85,6 +89,7 @@ class Outboxes:
         arrival_s = backhaul.send_batches(senders, byte_counts, has_batch.sum(axis=1), now_s)
         next_s = np.maximum(now_s, self._hold_until_s[senders]) + self._gap_s[senders]
         self._not_before_s[senders] = np.minimum(next_s, (now_s + self._close_s) / 2)
+        self._sent_at_s[senders] = now_s
         answered_s = arrival_s + backhaul.acknowledgement_delay_s[senders]
         if np.count_nonzero(answered_s > now_s + self._interval_s):  # Otherwise they delay no later batch.
             self._record_batches(senders, byte_counts, answered_s)
@@ -101,7 +106,9 @@ class Outboxes:
         due_s = self._hold_until_s
         if self.has_large_batches:
             due_s = np.where(self._gap_s > 0, self._compute_large_due_times(), due_s)
-        due_s = np.maximum(due_s * (counts < self._full_member_count), self._slot_free_s)
+        is_sliced = self._bookings.models[self._sensors] == 0  # The other models' updates share their blocks.
+        slice_counts = np.bincount(self._gateways, is_sliced, len(self._due_s))
+        due_s = np.maximum(due_s * (slice_counts < self._full_member_count), self._slot_free_s)
         self._due_s = np.where(counts > 0, due_s, np.inf)
         self.next_due_s = self._due_s.item(self._due_s.argmin())
 
