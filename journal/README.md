@@ -89,6 +89,7 @@ Add any other new entry to a list below; `tests/test_docs.py` checks that.
 - [Changing the members](members.md)
 - [Raising the partition count](partition-growth.md)
 - [Groups: each partition on three of many machines](groups.md)
+- [Changing the voters of a cluster with groups, and using the spares](voters.md)
 - [Certificates, backups and the deployment guide](deployment.md)
 - [Containers, limits and etcd's alarms](containers.md)
 - [Renewing gateways' certificates](certificate-renewal.md)

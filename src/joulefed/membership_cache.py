@@ -19,7 +19,7 @@ from joulefed.runtime.output_files import write_output_file
 CACHE_FILE_NAME = "members.json"
 MAX_FILE_BYTES = 2**20
 # If these are empty, the digest equals that of release 0.4.0.
-OPTIONAL_FIELD_NAMES = ("groups", "moves", "preferred_names")
+OPTIONAL_FIELD_NAMES = ("groups", "moves", "planned_voters", "preferred_names")
 ConfigT = TypeVar("ConfigT", bound=ClientConfig)
 
 

@@ -218,7 +218,7 @@ async def test_removal_strands_no_enrolled_gateway_that_the_cluster_does_not_kno
     (deployment := Deployment(tmp_path)).enroll_gateways([{"farm_id": "farm", "gateway_id": "g"}])
     client = AsyncMock(**{"remove_replica.side_effect": AssertionError})
     client.membership = deployment.specification.membership
-    client.get_fleet.return_value = Fleet([], [], is_restored=True)
+    client.get_available_fleet.return_value = Fleet([], [], is_restored=True)
     client.get_replicas.return_value = [
         ReplicaStatus(f"replica-{number}", True, "serving", "", ()) for number in (1, 2, 3)
     ]

@@ -100,7 +100,7 @@ async def test_groups_keep_every_update_through_failures_a_split_and_a_restore(t
             [0, 2],
         ]
         assert list_stored_partitions(cluster, STORAGE_ONLY_NAME) == [2]
-        with pytest.raises(InputError, match="with groups cannot be added or removed"):
+        with pytest.raises(InputError, match="replica-2 belongs to group-1"):
             await operator.remove_replica("replica-2")
 
         # The replica without etcd misses a round, and returns with an empty disk.

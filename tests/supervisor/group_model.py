@@ -1,4 +1,4 @@
-"""A model of the blobs of a cluster with groups, for seeded random exploration: restarts, damage and moves.
+"""A model of the blobs of a cluster with groups, for seeded random exploration: restarts, damage and changes.
 
 `start_gate/cluster_model.py` shows that the voters lose no committed write, so here the metadata is one
 linearizable store. The detail goes elsewhere: a commit, a start, a catch-up, a deletion and a step of a move
@@ -8,6 +8,7 @@ The lists, the fences and the steps are the product's functions. Under half of e
 
 import itertools
 import random
+import sys
 from collections import Counter, deque
 from collections.abc import Iterator
 from contextlib import suppress
@@ -16,9 +17,9 @@ from typing import NamedTuple
 
 from joulefed.deployment.placement import place_replicas
 from joulefed.errors import InputError
-from joulefed.protocol.membership import Membership, ReplicaAddress, is_majority
+from joulefed.protocol.membership import Membership, MemberState, ReplicaAddress, is_majority
 from joulefed.storage import metadata
-from joulefed.supervisor.members import moves
+from joulefed.supervisor.members import mover, moves, steps, voters
 from joulefed.supervisor.members.steps import MemberReport
 from tests.supervisor.start_gate.gate_model import LostWriteError
 
@@ -39,6 +40,7 @@ class Machine:
     complete_partitions: set[int] = field(default_factory=set)  # Their workers have caught up.
     copied_generation: int = -1
     is_damaged: bool = False
+    is_waiting: bool = False  # A registered spare, at the start gate.
     corrupt_blobs: set[Blob] = field(default_factory=set)
     silent_turn_count: int = 0
 
@@ -62,15 +64,16 @@ class Profile(NamedTuple):
     copy_delay: int = 0  # Between a listing of the rounds and the reads.
     copy_damage_probability: float = 0.0  # Of a source's disk right after that listing.
     corruption_probability: float = 0.0  # Of a running source's files, at the step that starts the copy.
+    changes_spares: bool = False
 
 
 # Each race needs one slow activity among fast ones, which uniform delays almost never give.
 PROFILES = [
-    Profile(8, 8, 8, 8, 8, 0.15, 0.2, 0.1, 0.02, 0.1),
-    Profile(write_delay=12, round_end_probability=0.02, write_damage_probability=0.1),
+    Profile(8, 8, 8, 8, 8, 0.15, 0.2, 0.1, 0.02, 0.1, changes_spares=True),
+    Profile(write_delay=12, round_end_probability=0.02, write_damage_probability=0.1, changes_spares=True),
     Profile(write_delay=40),
     Profile(write_delay=12, swap_delay=4, listing_delay=16, report_damage_probability=0.5),
-    Profile(deletion_delay=40, watch_delay=20),
+    Profile(deletion_delay=40, watch_delay=20, changes_spares=True),
     Profile(
         write_delay=30,
         listing_delay=0,
@@ -123,7 +126,7 @@ class GroupModel:
         self.profile = Profile()
         for _ in range(3000):
             machines, membership = self.run_turn(), self.membership
-            is_settled = not membership.moves and all(group.partitions for group in membership.groups)
+            is_settled = not membership.is_changing_groups and not membership.changing_member
             if is_settled and all(item.copied_generation == membership.generation for item in machines):
                 return
         raise AssertionError(f"no recovery: {self.membership}")
@@ -132,13 +135,16 @@ class GroupModel:
         """Advance every activity once, in a random order. Return the members."""
         machines = [self.machines[member.name] for member in self.membership.all_members]
         for machine in machines:
+            member = self.membership.find_member(machine.name)
+            machine.is_waiting = member is not None and member.state is MemberState.REGISTERED
             machine.silent_turn_count -= machine.silent_turn_count > 0
             if machine.corrupt_blobs and max(number for _, number in machine.corrupt_blobs) < min(
                 number for _, number in self.committed
             ):
                 machine.corrupt_blobs.clear()
-            machine.process = machine.process or self._run_workers(machine)
-        activities = [*self.activities, *(machine.process for machine in machines)]
+            if not machine.is_waiting:
+                machine.process = machine.process or self._run_workers(machine)
+        activities = [*self.activities, *(machine.process for machine in machines if machine.process)]
         self.random.shuffle(activities)
         for activity in activities:
             next(activity)
@@ -166,21 +172,32 @@ class GroupModel:
     def change_groups(self, machine: Machine) -> None:
         """Act as the operator, who also interrupts the moves of an earlier command."""
         membership, loads = self.membership, [1] * PARTITION_COUNT
-        if membership.moves and self.random.random() < 0.95:
+        if (membership.moves or membership.planned_voters) and self.random.random() < 0.95:
             return
         addresses = [create_address(f"n{next(self.numbers)}") for _ in range(3)]
         group_name = self.random.choice([group.name for group in membership.groups] or [""])
         commands = {"drain": lambda: moves.drain_group(membership, group_name, loads)}
+        is_intact = not any(item.corrupt_blobs for item in self.machines.values())
         if len(membership.all_members) < MAX_MACHINE_COUNT:
             commands["add"] = lambda: moves.add_group(membership, addresses, loads)
-            if not any(item.corrupt_blobs for item in self.machines.values()):
-                commands["replace"] = lambda: moves.replace_replica(membership, machine.name, addresses[0])
+            if is_intact:
+                successor = self.random.choice(
+                    [addresses[0], *map(create_address, membership.spare_names[:1])]
+                )
+                commands["replace"] = lambda: moves.replace_replica(membership, machine.name, successor)
+        if is_intact and membership.groups and self.profile.changes_spares:
+            commands["add spare"] = lambda: steps.register_member(membership, addresses[0])
+            commands["remove spare"] = lambda: moves.remove_spare(membership, machine.name)
         kind = self.random.choice(list(commands))
         with suppress(InputError):
             following = commands[kind]()
             if following is not membership:
-                self.step_counts[kind] += 1
-                self._swap_list(following)
+                leaving_name = machine.name if kind in ("replace", "remove spare") else ""
+                reports = _get_reports(self.machines.values())
+                following = voters.plan_voters(membership, following, {}, reports, leaving_name)
+                if self._has_few_damaged(following):
+                    self.step_counts[kind] += 1
+                    self._swap_list(following)
 
     def check_blobs(self, membership: Membership | None = None) -> None:
         """Each blob must be on a majority of its replicas, or would be but for the damaged disks."""
@@ -201,7 +218,8 @@ class GroupModel:
         names = set(membership.owner_names).union(
             *(group.replica_names for group in membership.groups if group.partitions)
         )
-        names -= membership.select_partition(blob[0]).storage_lists[0]
+        if membership.find_group(blob[0]):  # A new voter gets such a copy from repair, which the model omits.
+            names -= membership.select_partition(blob[0]).storage_lists[0]
         is_corrupt = any(blob in machine.corrupt_blobs for machine in self.machines.values())
         return is_corrupt and any(blob in self.machines[name].blobs for name in names)
 
@@ -239,17 +257,25 @@ class GroupModel:
         return True
 
     def _may_damage(self, machine: Machine) -> bool:
+        return self._has_few_damaged(self.membership, machine.name)
+
+    def _has_few_damaged(self, membership: Membership, *further_names: str) -> bool:
+        """Under half of each group, and of each list through which the voters pass."""
         damaged_names = {
-            machine.name,
-            *(item.name for item in self.machines.values() if item.is_damaged or item.corrupt_blobs),
+            item.name for item in self.machines.values() if item.is_damaged or item.corrupt_blobs
         }
-        lists = [self.membership.owner_names, *(group.replica_names for group in self.membership.groups)]
-        return all(2 * len(damaged_names.intersection(names)) < len(names) for names in lists)
+        damaged_names.update(further_names)
+        voter_names = {member.name for member in membership.members} | membership.planned_voters
+        staying_names = set(membership.owner_names) & (membership.planned_voters or voter_names)
+        return 2 * len(damaged_names & voter_names) < max(len(staying_names), 1) and all(
+            2 * len(damaged_names & group.replica_names) < len(group.replicas) for group in membership.groups
+        )
 
     def _choose_step(self, machines, has_round_ended: bool) -> Membership | None:
-        return moves.choose_next_step(
-            self.membership, _get_reports(machines), has_round_ended, self.has_source_restarted()
-        )
+        reports = _get_reports(machines)
+        if not self.membership.groups:
+            return steps.choose_next_step(self.membership, reports)
+        return mover.choose_next_step(self.membership, reports, has_round_ended, self.has_source_restarted())
 
     def _trigger_damage(self, name: str, probability: float) -> None:
         if self.random.random() < probability:
@@ -271,8 +297,11 @@ class GroupModel:
         return {key: self.revisions[key] for key in keys}
 
     def _swap_list(self, membership: Membership) -> None:
+        new_groups = [group for group in membership.groups if not self.membership.get_group(group.name)]
         self.lists.append(membership)
-        self.revisions.update([metadata.MEMBERS_KEY, metadata.EPOCH_KEY])
+        self.revisions.update(
+            [metadata.MEMBERS_KEY, metadata.EPOCH_KEY, *map(metadata.get_epoch_key, new_groups)]
+        )
         self._listed_revisions = self.revisions.copy()
         for member in membership.all_members:
             self.machines.setdefault(member.name, Machine(member.name, membership))
@@ -307,14 +336,18 @@ class GroupModel:
                 self.committed.append(blob)
                 self.step_counts["commit"] += 1
                 self.check_blobs()
-                if self.membership.moves:  # The next step may follow at once.
+                if self.membership.is_changing_groups:  # The next step may follow at once.
                     self.check_blobs(self._choose_step(self.machines.values(), True))
 
     def _take_steps(self) -> Activity:
         while True:
             yield
             membership = self.membership
-            expected = self._select_revisions(self.list_step_keys(membership))
+            keys = [
+                *self.list_step_keys(membership),
+                *[metadata.EPOCH_KEY] * bool(membership.changing_member),
+            ]
+            expected = self._select_revisions(keys)
             machines = self._select_reachable(member.name for member in membership.all_members)
             has_round_ended = self.random.random() < self.profile.round_end_probability
             following = self._choose_step(machines, has_round_ended)
@@ -330,10 +363,17 @@ class GroupModel:
                     self._swap_list(following)
 
     def _run_workers(self, machine: Machine) -> Activity:
+        """A replica that becomes a voter, or ceases to be one, restarts."""
+        while True:
+            yield from self._run_in_role(machine)
+            machine.copied_generation, machine.partitions, machine.complete_partitions = -1, set(), set()
+
+    def _run_in_role(self, machine: Machine) -> Activity:
         yield from self.raise_epochs(machine)
+        is_storage_only = machine.membership.is_storage_only(machine.name)
         own_partitions = machine.membership.list_partitions(machine.name)
         machine.partitions = {partition for partition, _ in machine.blobs}.difference(own_partitions)
-        while True:
+        while machine.membership.is_storage_only(machine.name) == is_storage_only:
             membership = machine.membership
             partitions = set(membership.list_partitions(machine.name))
             starting_partitions = sorted(partitions - machine.partitions)
@@ -398,10 +438,15 @@ class GroupModel:
 
 
 def _get_reports(machines) -> dict[str, MemberReport]:
-    return {machine.name: MemberReport(False, 0, machine.copied_generation) for machine in machines}
+    return {
+        item.name: MemberReport(item.is_waiting, sys.maxsize, item.copied_generation) for item in machines
+    }
 
 
 def _describe_step(membership: Membership, following: Membership) -> str:
+    if membership.members != following.members:
+        member = following.changing_member or membership.changing_member or membership.members[0]
+        return "change spare" if not membership.list_group_peers(member.name) else f"vote {member.state}"
     if not membership.moves:
         return "remove"
     if len(following.moves) < len(membership.moves):

@@ -25,7 +25,9 @@ def run_schedules(seeds):
 
 def test_no_schedule_loses_a_blob_or_leaves_a_move_unfinished():
     kinds = {"commit", "add", "drain", "replace", "copy", "undo", "finish", "delete", "remove", "hand over"}
-    assert run_schedules(range(20)).keys() == kinds
+    kinds |= {"add spare", "remove spare", "change spare"}
+    kinds |= {f"vote {state}" for state in ("adding", "copying", "draining", "removing")}
+    assert run_schedules(range(20)).keys() >= kinds
 
 
 list_epoch_keys = metadata.list_epoch_keys

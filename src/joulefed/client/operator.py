@@ -9,7 +9,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 import msgspec
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from joulefed.client.attempts import Attempts
 from joulefed.client.calls import OutdatedCommandError, OutdatedMembershipError, call_endpoint
@@ -72,6 +72,10 @@ def select_sensor(sensor_id: str, found: operator.SensorList) -> operator.Sensor
         farm_ids = [match.farm_id for match in matches[:5]]
         raise InputError(f"sensor {sensor_id!r} exists on {len(matches)} farms, such as {farm_ids}; name one")
     return matches[0]
+
+
+def _describe_new_replica(address: ReplicaAddress, zone: str | None) -> operator.NewReplica:
+    return operator.NewReplica(address.name, address.host, address.port, zone)
 
 
 class OperatorClient(AsyncClosable):
@@ -202,13 +206,15 @@ class OperatorClient(AsyncClosable):
         await self.get_replicas()
         return self.membership
 
-    async def add_replica(self, address: ReplicaAddress) -> Membership:
+    async def add_replica(self, address: ReplicaAddress, zone: str | None = None) -> Membership:
         """Register a replica. It joins by itself once it runs."""
-        return await self.call_endpoint(endpoints.ADD_REPLICA, operator.NewReplica(*astuple(address)))
+        return await self.call_endpoint(endpoints.ADD_REPLICA, _describe_new_replica(address, zone))
 
-    async def add_group(self, addresses: Iterable[ReplicaAddress]) -> Membership:
+    async def add_group(
+        self, addresses: Iterable[ReplicaAddress], zones: Mapping[str, str] | None = None
+    ) -> Membership:
         """Register a group. Partitions move to it by themselves once its replicas run."""
-        replicas = tuple(operator.NewReplica(*astuple(address)) for address in addresses)
+        replicas = tuple(_describe_new_replica(item, (zones or {}).get(item.name)) for item in addresses)
         return await self.call_endpoint(endpoints.ADD_GROUP, operator.NewGroup(replicas))
 
     async def drain_group(
@@ -219,10 +225,14 @@ class OperatorClient(AsyncClosable):
         return await self.call_endpoint(endpoints.DRAIN_GROUP, drain)
 
     async def replace_replica(
-        self, name: str, address: ReplicaAddress, certificates: Iterable[tuple[str, str]] = ()
+        self,
+        name: str,
+        address: ReplicaAddress,
+        certificates: Iterable[tuple[str, str]] = (),
+        zone: str | None = None,
     ) -> Membership:
-        """Begin to give the place of `name` in its group to `address`, in place of any other move."""
-        successor = operator.NewReplica(*astuple(address))
+        """Begin to give the place of `name` to `address`, which is a new replica or a spare."""
+        successor = _describe_new_replica(address, zone)
         replacement = operator.ReplicaReplacement(name, successor, tuple(certificates))
         return await self.call_endpoint(endpoints.REPLACE_REPLICA, replacement)
 
@@ -452,6 +462,7 @@ class OperatorClient(AsyncClosable):
             tolerated_failure_count=max(count, 0),
             critical_zones=list_critical_zones(replicas, self.membership),
             moves=self.membership.moves,
+            planned_voters=tuple(sorted(self.membership.planned_voters)),
         )
 
     async def _wait_for_gap(self) -> ClusterStatus:

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
@@ -23,13 +23,12 @@ from joulefed.protocol.membership import (
 )
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 from joulefed.protocol.operator import Fleet, GatewayLoad, ReplicaStatus
-from joulefed.supervisor.members.steps import require_no_groups
+from joulefed.supervisor.members.steps import LEAVING_STATES
 
 POLL_INTERVAL_S = 0.3
 GATEWAY_TIMEOUT_S = 60.0
 MAX_LISTED_GATEWAY_COUNT = 5
 CHECKED_REMOVAL_STATES = (MemberState.ADDING, MemberState.COPYING, MemberState.ACTIVE)
-LEAVING_STATES = (MemberState.DRAINING, MemberState.REMOVING)
 STEP_DESCRIPTIONS = {
     MemberState.REGISTERED: "waiting for `joulefed coordinator run` on its machine",
     MemberState.ADDING: "joining etcd, and fetching the newest rounds",
@@ -40,10 +39,11 @@ STEP_DESCRIPTIONS = {
 }
 
 
-async def add_replica(deployment: Deployment, client: OperatorClient, address: ReplicaAddress) -> str:
+async def add_replica(
+    deployment: Deployment, client: OperatorClient, address: ReplicaAddress, zone: str | None = None
+) -> str:
     """Register `address`, write its bundle, and return its name. An empty `address.name` selects one."""
     await client.get_status(include_replicas=False)  # Brings the client's member list up to date.
-    require_no_groups(client.membership)
     revoked_serials = deployment.authority.list_revoked_serials()
     identities = deployment.authority.list_certificates()
     revoked_names = {
@@ -64,7 +64,8 @@ async def add_replica(deployment: Deployment, client: OperatorClient, address: R
     if needs_gateways:
         await _require_contact(deployment, client, address.name, names)
     membership = await client.add_replica(address)
-    deployment.record_membership(membership)
+    zones = (deployment.specification.zones or {}) | {address.name: zone} if zone else None
+    deployment.record_membership(membership, zones)
     if needs_gateways:  # Without its bundle, the replica cannot join.
         await _wait_for_gateways(deployment, client, address.name, membership)
         for config in deployment.list_gateways():
@@ -83,12 +84,7 @@ async def remove_replica(
 ) -> None:
     """Return once the cluster has removed `name` and refuses its certificates."""
     replicas = {replica.name: replica for replica in await client.get_replicas()}
-    require_no_groups(client.membership)
-    # A gateway that knows only a dead replica is stranded already.
-    if name in replicas and replicas[name].is_ready:
-        remaining_names = {item.name for item in replicas.values() if item.is_ready} - {name}
-        if remaining_names:  # Otherwise the cluster has a better reason to refuse.
-            await _check_gateways(deployment, client, name, remaining_names)
+    await check_gateways(deployment, client, name, replicas.values())
     if name in replicas and replicas[name].member_state in CHECKED_REMOVAL_STATES:
         await _require_known_members(deployment, client, name, replicas.keys() - {name})
     elif name in client.membership.select_names(MemberState.REGISTERED):
@@ -281,18 +277,26 @@ def _describe_uninformed_gateways(descriptions: list[str]) -> str:
     )
 
 
-async def _check_gateways(
-    deployment: Deployment, client: OperatorClient, name: str, remaining_names: set[str]
+async def check_gateways(
+    deployment: Deployment, client: OperatorClient, name: str, replicas: Iterable[ReplicaStatus]
 ) -> None:
+    """Raise InputError if `name` is the last ready replica that a gateway knows."""
+    ready_names = {item.name for item in replicas if item.is_ready}
+    remaining_names = ready_names - {name}
+    if name not in ready_names or not remaining_names:  # In the second case, the cluster refuses.
+        return
+    fleet = await client.get_available_fleet()
     stranded = [
         f"{gateway.gateway_id!r} of farm {farm_id!r}"
-        for farm_id, gateway in list_gateways(await client.get_fleet(), deployment.get_client_config_path())
+        for farm_id, gateway in list_gateways(fleet, deployment.get_client_config_path())
         if not gateway.is_revoked
         # A gateway that has declared no list knows only the replicas of its configuration file.
         and (
             known_names := gateway.replica_names or deployment.read_gateway_seeds(farm_id, gateway.gateway_id)
         )
         and remaining_names.isdisjoint(known_names)
+        # With groups, a gateway also knows some voters, which it does not declare.
+        and (name in known_names or not client.membership.groups)
     ]
     if stranded:
         raise InputError(

@@ -13,9 +13,9 @@ from joulefed.protocol.membership import (
     ReplicaAddress,
     check_addresses,
 )
+from joulefed.supervisor.members.voters import choose_voters
 
 MIN_GROUPED_REPLICA_COUNT = 2 * GROUP_SIZE
-VOTER_COUNT = 5  # So that no two failures stop more than one group.
 
 
 def count_groups(replica_count: int) -> int:
@@ -49,8 +49,10 @@ def place_replicas(
         Group(f"group-{index + 1}", addresses, _select_partitions(partitions, index, group_count))
         for index, addresses in enumerate(_form_groups(zone_by_replica, group_count))
     )
-    voters = _choose_voters(zone_by_replica, groups)
-    return Membership(partition_count=partition_count, members=tuple(map(Member, voters)), groups=groups)
+    spare_names = {address.name for address in replicas}.difference(*(item.replica_names for item in groups))
+    voter_names = choose_voters(spare_names, groups, zones)
+    members = tuple(Member(address) for address in replicas if address.name in voter_names)
+    return Membership(partition_count=partition_count, members=members, groups=groups)
 
 
 def _select_partitions(partitions: range, index: int, group_count: int) -> tuple[int, ...]:
@@ -82,18 +84,3 @@ def _form_groups(zones: Mapping[ReplicaAddress, str], group_count: int) -> list[
             group.append(remaining[zone].pop(0))
         groups.append(tuple(group))
     return groups
-
-
-def _choose_voters(zones: Mapping[ReplicaAddress, str], groups: Sequence[Group]) -> list[ReplicaAddress]:
-    """Spread the voters over the zones and the groups. A replica without a group has no other work."""
-    group_names = {address: group.name for group in groups for address in group.replicas}
-    voters = [address for address in zones if address not in group_names]
-
-    def rank_candidate(address: ReplicaAddress) -> tuple[int, int, int]:
-        zone_count = sum(zones[voter] == zones[address] for voter in voters)
-        group_count = sum(group_names.get(voter) == group_names[address] for voter in voters)
-        return max(zone_count, group_count), zone_count, group_count
-
-    while len(voters) < VOTER_COUNT:
-        voters.append(min((address for address in group_names if address not in voters), key=rank_candidate))
-    return [address for address in zones if address in voters]

@@ -123,6 +123,7 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
     revision_offset: Counter = 0  # The last revision of the SQLite store from which etcd was filled.
     groups: tuple[Group, ...] = ()
     moves: tuple[Move, ...] = ()  # Only the first is in progress.
+    planned_voters: frozenset[Name] = frozenset()  # While they differ. See `supervisor/members/voters.py`.
     preferred_names: tuple[Name, ...] = ()  # Only in the list of a partition of the voters: the spares.
 
     @property
@@ -173,7 +174,7 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
 
     @property
     def is_changing_groups(self) -> bool:
-        return bool(self.moves) or not all(group.partitions for group in self.groups)
+        return bool(self.moves or self.planned_voters) or not all(group.partitions for group in self.groups)
 
     @property
     def lasting_groups(self) -> tuple[Group, ...]:
@@ -236,6 +237,18 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
         group = self.find_group(partition)
         return [index for index in range(self.partition_count) if self.find_group(index) is group]
 
+    def list_group_peers(self, name: str) -> frozenset[str]:
+        """Return the other replicas of the groups of `name`."""
+        lists = (group.replica_names for group in self.groups if name in group.replica_names)
+        return frozenset().union(*lists) - {name}
+
+    def is_leaving(self, name: str) -> bool:
+        """Return whether `name` has been removed, or will be after `moves` and `planned_voters`."""
+        if all(member.name != name for member in self.all_members):
+            return name in self.removed_names
+        voter_names = self.planned_voters or {member.name for member in self.members}
+        return name not in voter_names and all(name not in item.replica_names for item in self.lasting_groups)
+
     def is_storage_only(self, name: str) -> bool:
         """Return whether `name` belongs to a group, and runs no etcd member."""
         return self.find_member(name) is None and any(name in group.replica_names for group in self.groups)
@@ -269,6 +282,8 @@ def _select_partition(membership: Membership, partition: int) -> Membership:
     group = membership.find_group(partition)
     source = membership.addresses if group is None else group.replicas
     states = dict.fromkeys(source, MemberState.ACTIVE)
+    if group is None:  # No move copies while a voter changes.
+        states |= {item.address: item.state for item in membership.members if item.address in states}
     move = membership.find_move(partition)
     if move is not None:
         target = membership.list_target_replicas(move)
@@ -278,7 +293,14 @@ def _select_partition(membership: Membership, partition: int) -> Membership:
             states |= {address: MemberState.HANDING_OVER for address in source if address not in target}
     members = tuple(starmap(Member, states.items()))
     preferred_names = membership.spare_names if group is None else ()
-    return replace(membership, members=members, groups=(), moves=(), preferred_names=preferred_names)
+    return replace(
+        membership,
+        members=members,
+        groups=(),
+        moves=(),
+        planned_voters=frozenset(),
+        preferred_names=preferred_names,
+    )
 
 
 def check_groups(groups: Sequence[Group], voters: Sequence[ReplicaAddress], partition_count: int) -> None:

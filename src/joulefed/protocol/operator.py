@@ -218,10 +218,11 @@ class ReplicaRemoval(ReplicaChoice, frozen=True):
     serials: Annotated[tuple[ReplicaSerial, ...], Meta(max_length=100)] = ()
 
 
-class NewReplica(Parameters, frozen=True):
+class NewReplica(Parameters, frozen=True, omit_defaults=True):
     name: Annotated[str, Meta(pattern=REPLICA_NAME_PATTERN)]
     host: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]{1,253}\Z")]
     port: Annotated[int, Meta(ge=1, le=MAX_PORT)]
+    zone: Annotated[str, Meta(pattern=REPLICA_NAME_PATTERN)] | None = None  # For the choice of the voters.
 
     @property
     def address(self) -> ReplicaAddress:
@@ -481,6 +482,7 @@ class ClusterStatus(Result, frozen=True, kw_only=True):
     tolerated_failure_count: int | None = None  # Likewise: how many more of them can fail.
     critical_zones: tuple[str, ...] = ()  # Likewise: the loss of one takes a further majority.
     moves: tuple[Move, ...] = ()  # Likewise. The first is in progress.
+    planned_voters: tuple[str, ...] = ()  # Likewise, while the voters are yet to change.
     awaits_revocations: bool = False  # After a restore: only the status is served until they are resent.
     quarantined_farm_ids: tuple[str, ...] = ()
     warning: str | None = None  # Why the open round is likely to be abandoned.

@@ -102,7 +102,11 @@ def _remove_peers(config: ReplicaConfig, cache: MembershipCache, backed_up: Memb
     removed_names = frozenset().union(*names) - {config.name}
     cache.adopt_membership(
         known.build_successor(
-            members=(Member(config.address),), removed_names=removed_names, groups=(), moves=()
+            members=(Member(config.address),),
+            removed_names=removed_names,
+            groups=(),
+            moves=(),
+            planned_voters=frozenset(),
         )
     )
     if cache.stored_generation <= known.generation:

@@ -43,38 +43,61 @@ async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin
         # The files of a directory that was just copied count as stored, but may be only in the page cache.
         sync_file_system(lock_descriptor, config.data_directory)
         workers = WorkerGroup(config, config_path, lock_descriptor)
-        member = EtcdMember(config, lock_descriptor)
         detector = stack.enter_context(_monitor_clock(config))
-        if MembershipCache(config).membership.is_storage_only(config.name):
-            storage_driver = StorageGateDriver(config, workers)
-            monitor = SpeedMonitor(storage_driver, None)
-            async with _serve_api(storage_driver, detector, monitor):
-                await wait_for_first(storage_driver.run_until_stopped(stop_requested), monitor.run_checks())
-            return
-        has_current_members = False
-        while not uses_etcd(config):
-            async with _serve_api(pilot := SqliteGateDriver(config, workers), detector):
-                pilot.has_current_members = has_current_members
-                detector.get_membership = lambda: pilot.membership
-                await wait_for_first(
-                    pilot.run_until_stopped(stop_requested),
-                    wait_for_other_voters(pilot),
-                    wait_until_conversion_is_due(pilot, member),
-                )
-            if stop_requested.is_set():
-                return
-            if pilot.peers:
-                break
-            has_current_members = pilot.has_current_members
-            await convert_to_etcd(config, member)
-        driver = EtcdGateDriver(config, config_path, workers, member)
-        monitor = SpeedMonitor(driver, member)
-        async with _serve_api(driver, detector, monitor) as changes:
-            driver.has_current_members = has_current_members
-            detector.get_membership = lambda: driver.membership
+        while not stop_requested.is_set():  # A replica of a group can become a voter, and the reverse.
+            if MembershipCache(config).membership.is_storage_only(config.name):
+                await _run_without_etcd(config, workers, detector, stop_requested)
+            else:
+                member = EtcdMember(config, lock_descriptor)
+                await _run_voter(config, config_path, workers, member, detector, stop_requested)
+
+
+async def _run_without_etcd(
+    config: ReplicaConfig, workers: WorkerGroup, detector: ClockGapDetector, stop_requested: asyncio.Event
+) -> None:
+    driver = StorageGateDriver(config, workers)
+    monitor = SpeedMonitor(driver, None)
+    async with _serve_api(driver, detector, monitor):
+        await wait_for_first(
+            driver.run_until_stopped(stop_requested), driver.wait_for_other_role(), monitor.run_checks()
+        )
+
+
+async def _run_voter(
+    config: ReplicaConfig,
+    config_path: Path,
+    workers: WorkerGroup,
+    member: EtcdMember,
+    detector: ClockGapDetector,
+    stop_requested: asyncio.Event,
+) -> None:
+    has_current_members = False
+    while not uses_etcd(config):
+        async with _serve_api(pilot := SqliteGateDriver(config, workers), detector):
+            pilot.has_current_members = has_current_members
+            detector.get_membership = lambda: pilot.membership
             await wait_for_first(
-                driver.run_until_stopped(stop_requested), changes.run_steps(), monitor.run_checks()
+                pilot.run_until_stopped(stop_requested),
+                wait_for_other_voters(pilot),
+                wait_until_conversion_is_due(pilot, member),
             )
+        if stop_requested.is_set():
+            return
+        if pilot.peers:
+            break
+        has_current_members = pilot.has_current_members
+        await convert_to_etcd(config, member)
+    driver = EtcdGateDriver(config, config_path, workers, member)
+    monitor = SpeedMonitor(driver, member)
+    async with _serve_api(driver, detector, monitor) as changes:
+        driver.has_current_members = has_current_members
+        detector.get_membership = lambda: driver.membership
+        await wait_for_first(
+            driver.run_until_stopped(stop_requested),
+            driver.wait_for_other_role(),
+            changes.run_steps(),
+            monitor.run_checks(),
+        )
 
 
 @contextmanager

@@ -37,4 +37,7 @@ def run_command(
     message = f"Drained {name}."
     if removed_names:
         message += f" You can switch off {', '.join(removed_names)}."
+    spare_names = deployment.specification.membership.spare_names
+    if spare_names:
+        message += f" The voters {', '.join(spare_names)} stay as spares, until `joulefed replica remove`."
     print_outcome({"name": name, "removed_replicas": removed_names}, as_json, message)

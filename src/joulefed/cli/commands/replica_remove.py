@@ -7,8 +7,11 @@ import typer
 from joulefed.cli.connection import call_cluster
 from joulefed.cli.deployment_options import CHANGE_TIMEOUT_S, ClusterOption, OperatorConfigOption
 from joulefed.cli.output import JsonOption, print_outcome, print_progress
+from joulefed.client.operator import OperatorClient
 from joulefed.deployment.bundles import Deployment
+from joulefed.deployment.groups import follow_moves, remove_spare
 from joulefed.deployment.members import remove_replica
+from joulefed.errors import JoulefedError
 
 
 def run_command(
@@ -19,12 +22,18 @@ def run_command(
 ) -> None:
     """Remove a running or a lost replica for good, while rounds go on."""
     deployment = Deployment(cluster_directory)
-    call_cluster(
-        deployment.choose_operator_config(config_path),
-        lambda client: remove_replica(deployment, client, name, print_progress),
-        CHANGE_TIMEOUT_S,
-    )
-    names = [replica.name for replica in deployment.specification.replicas]
+
+    async def run_removal(client: OperatorClient) -> None:
+        if not (await client.get_membership()).groups:
+            await remove_replica(deployment, client, name, print_progress)
+            return
+        await remove_spare(deployment, client, name)
+        await follow_moves(deployment, client, print_progress)
+        if name not in client.membership.removed_names:
+            raise JoulefedError(f"a later command has ended the removal of {name}: repeat this one")
+
+    call_cluster(deployment.choose_operator_config(config_path), run_removal, CHANGE_TIMEOUT_S)
+    names = [replica.name for replica in deployment.specification.all_replicas]
     message = f"Removed {name}; you can switch it off. The replicas are {', '.join(names)}."
     if len(names) == 2:
         message += " Two replicas tolerate no failure: add a third."

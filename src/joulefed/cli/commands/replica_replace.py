@@ -14,18 +14,20 @@ from joulefed.deployment.specification import parse_location
 
 
 def run_command(
-    name: Annotated[str, typer.Argument(help="A running or a lost replica of a group.")],
-    text: Annotated[str, typer.Argument(metavar="HOST", help=LOCATION_HELP)],
+    name: Annotated[str, typer.Argument(help="A running or a lost replica of a cluster with groups.")],
     cluster_directory: ClusterOption,
+    text: Annotated[
+        str | None, typer.Argument(metavar="[HOST]", help=f"{LOCATION_HELP} Default: a spare.")
+    ] = None,
     waits: WaitOption = False,
     config_path: OperatorConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Register a replica and write its bundle. Once it runs, it takes the place of another in its group."""
-    location = parse_location(text, "")
+    """Give a replica's place to a spare, or to a new replica once that runs with the bundle written here."""
+    location = None if text is None else parse_location(text, "")
     deployment = Deployment(cluster_directory)
 
     async def register_replica(client: OperatorClient) -> list[str]:
-        return [await replace_replica(deployment, client, name, location)]
+        return await replace_replica(deployment, client, name, location)
 
     run_addition(deployment, config_path, register_replica, waits, as_json)

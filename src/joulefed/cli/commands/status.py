@@ -53,6 +53,8 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
         print(f"warning  {description}")
     for move in status.moves[:1]:
         print(f"moving   {move.description}")
+    if status.planned_voters:
+        print(f"voters   will be {', '.join(status.planned_voters)}")
     print(f"next     {_describe_schedule(status)}")
     if len(status.models) > 1:
         for model in status.list_active_models():

@@ -20,7 +20,8 @@ from joulefed.coordinator.worker.views import RETRY_INTERVAL_S, ViewTracker
 from joulefed.errors import UnavailableError
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.runtime.timeouts import wait_for_event
-from joulefed.storage.factory import open_metadata_store
+from joulefed.storage.etcd_store import EtcdStore
+from joulefed.storage.factory import list_etcd_urls, open_metadata_store
 
 # Multiples of the failover timeout.
 HEARTBEAT_FACTOR = 0.3  # Above the longest default `commit_interval_s`, so that commits replace heartbeats.
@@ -124,6 +125,8 @@ class HeartbeatSender:
                 main_loop.call_soon_threadsafe(self._record_loop_iteration)
             is_overdue = is_loop_busy or self._schedule_heartbeat() + interval_s / 2 < time_s
             if is_overdue and (record := self._build_record()):
+                if isinstance(store, EtcdStore):
+                    store.set_urls(list_etcd_urls(self._config, self._workers[0].cluster_membership))
                 writes.start_task(store.compare_and_swap({}, record))
             is_idle = not is_overdue and self._schedule_heartbeat() == math.inf
             await asyncio.sleep(2 * interval_s if is_idle else interval_s)

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from functools import partial
 from http import HTTPStatus
 from typing import Any, NoReturn
@@ -31,7 +31,7 @@ from joulefed.storage.metadata import Snapshot, parse_membership, swap_membershi
 from joulefed.storage.pilot_marker import MAX_CLOCK_GAP_S, ClockGapDetector, compute_clock_offset
 from joulefed.supervisor.etcd.admin import remove_etcd_member, require_current_majority, take_leadership_from
 from joulefed.supervisor.etcd.executable import find_etcd
-from joulefed.supervisor.members import moves, steps
+from joulefed.supervisor.members import mover, moves, steps, voters
 from joulefed.supervisor.members.mover import Mover
 from joulefed.supervisor.start_gate.api import GateApi
 from joulefed.supervisor.start_gate.client import PeerStatuses
@@ -57,7 +57,7 @@ class MemberChanges:
         self._driver = driver
         self._api = api
         self._detector = detector
-        self._mover = Mover(driver)
+        self._mover = Mover(driver.config.time_scale)
 
     def get_routes(self) -> list[web.RouteDef]:
         builders: dict[Endpoint[Any, Membership], Callable[[Membership, Any], Awaitable[Membership]]] = {
@@ -76,10 +76,7 @@ class MemberChanges:
         while True:
             await asyncio.sleep(STEP_INTERVAL_S)
             membership = self._driver.membership
-            if membership.is_changing_groups:
-                with contextlib.suppress(UnavailableError):
-                    await self._mover.take_step(*await self._read_membership())
-            elif len(membership.owner_names) == len(membership.members):
+            if not membership.is_changing_groups and len(membership.owner_names) == len(membership.members):
                 self._clear_gap_detail()
                 self._driver.membership_changed.clear()
                 await self._driver.membership_changed.wait()
@@ -89,17 +86,28 @@ class MemberChanges:
 
     async def _take_step(self, store: EtcdStore) -> None:
         snapshot, membership = await self._read_membership()
-        statuses = await self._collect_statuses(membership)
-        if self._must_wait_for_members(membership, statuses):
+        names = mover.list_awaited_names(membership)
+        if membership.planned_voters or not membership.groups:
+            names.update(member.name for member in membership.members)
+        statuses = await self._collect_statuses(membership, names)
+        expected = None
+        if membership.groups:
+            following = self._mover.choose_step(snapshot, membership, statuses.reports)
+            if membership.changing_member is None:
+                expected = mover.select_step_revisions(snapshot, membership)
+        elif self._must_wait_for_members(membership, statuses):
             return
-        if following := steps.choose_next_step(membership, statuses.reports):
-            for address in membership.addresses:
-                if address.name in following.removed_names:
-                    context = create_client_context(self._driver.config.tls)
-                    await require_current_majority(following.addresses, context)  # Reports lag by seconds.
-                    await take_leadership_from(store, address, context)
-                    await remove_etcd_member(store, address)
-            await self._commit_membership(snapshot, following)
+        else:
+            following = steps.choose_next_step(membership, statuses.reports)
+        if following is None:
+            return
+        for address in membership.addresses:
+            if following.find_member(address.name) is None:
+                context = create_client_context(self._driver.config.tls)
+                await require_current_majority(following.addresses, context)  # Reports lag by seconds.
+                await take_leadership_from(store, address, context)
+                await remove_etcd_member(store, address)
+        await self._commit_membership(snapshot, following, expected)
 
     def _must_wait_for_members(self, membership: Membership, statuses: PeerStatuses) -> bool:
         """After a resumed snapshot, this machine's clock has either jumped, or is behind that of a peer."""
@@ -148,30 +156,51 @@ class MemberChanges:
         return web.json_response(body=msgspec.json.encode(following))
 
     async def _build_addition(self, membership: Membership, replica: NewReplica) -> Membership:
-        steps.require_no_groups(membership)
         with translate_errors(InputError, f"{self._driver.config.name} needs etcd before it can have a peer"):
             await asyncio.to_thread(find_etcd, self._driver.config.etcd_executable)
-        return steps.register_member(membership, replica.address)
+        following = steps.register_member(membership, replica.address)
+        return await self._plan_voters(membership, following, [replica])
 
     async def _build_removal(self, membership: Membership, removal: ReplicaRemoval) -> Membership:
-        steps.require_no_groups(membership)
-        statuses = await self._collect_statuses(membership)
-        following = steps.begin_removal(membership, removal.name, statuses.reports)
+        if membership.groups:
+            following = moves.remove_spare(membership, removal.name)
+            following = await self._plan_voters(membership, following, leaving_name=removal.name)
+        else:
+            statuses = await self._collect_statuses(membership)
+            following = steps.begin_removal(membership, removal.name, statuses.reports)
         return _add_certificates(
             membership, following, ((removal.name, serial) for serial in removal.serials)
         )
 
     async def _build_replacement(self, membership: Membership, replacement: ReplicaReplacement) -> Membership:
         following = moves.replace_replica(membership, replacement.name, replacement.successor.address)
+        following = await self._plan_voters(membership, following, [replacement.successor], replacement.name)
         return _add_certificates(membership, following, replacement.certificates)
 
     async def _build_group_addition(self, membership: Membership, group: NewGroup) -> Membership:
         addresses = [replica.address for replica in group.replicas]
-        return moves.add_group(membership, addresses, self._list_loads(membership))
+        following = moves.add_group(membership, addresses, self._list_loads(membership))
+        return await self._plan_voters(membership, following, group.replicas)
 
     async def _build_drain(self, membership: Membership, drain: GroupDrain) -> Membership:
         following = moves.drain_group(membership, drain.name, self._list_loads(membership), drain.lost_name)
+        following = await self._plan_voters(membership, following)
         return _add_certificates(membership, following, drain.certificates)
+
+    async def _plan_voters(
+        self,
+        membership: Membership,
+        following: Membership,
+        new_replicas: Iterable[NewReplica] = (),
+        leaving_name: str = "",
+    ) -> Membership:
+        if following is membership or not following.groups:
+            return following
+        statuses = await self._collect_statuses(membership)
+        zones = {replica.name: replica.zone for replica in new_replicas if replica.zone}
+        for status in statuses.replies.values():
+            zones |= status.zones or {}
+        return voters.plan_voters(membership, following, zones, statuses.reports, leaving_name)
 
     def _list_loads(self, membership: Membership) -> list[int]:
         """Return each partition's sensors, plus one, so that empty partitions spread too."""
@@ -189,10 +218,15 @@ class MemberChanges:
             raise UnavailableError(f"{driver.config.name} is not an active member")
         return snapshot, membership
 
-    async def _collect_statuses(self, membership: Membership) -> PeerStatuses:
+    async def _collect_statuses(
+        self, membership: Membership, names: Collection[str] | None = None
+    ) -> PeerStatuses:
+        """Return this replica's, and those of `names`, or else of all replicas."""
         own_address = self._driver.config.address
-        peers = [member.address for member in membership.members if member.name != own_address.name]
-        statuses = await self._driver.poll_peers(peers)
+        addresses = (item.address for item in membership.all_members if names is None or item.name in names)
+        statuses = await self._driver.poll_peers(
+            [item for item in addresses if item.name != own_address.name]
+        )
         statuses.replies[own_address] = self._driver.build_status()
         return statuses
 

@@ -1,4 +1,4 @@
-"""The I/O of the steps of a move, which every voter tries. `moves.py` has their rules."""
+"""When a cluster with groups takes its next step. `moves.py` and `voters.py` have the rules."""
 
 import math
 import time
@@ -12,50 +12,56 @@ from joulefed.storage.metadata import (
     get_revision,
     list_source_epoch_keys,
     list_target_epoch_keys,
-    swap_membership,
 )
-from joulefed.supervisor.members import moves
-from joulefed.supervisor.start_gate.driver import GateDriver
+from joulefed.supervisor.members import moves, voters
+from joulefed.supervisor.members.steps import Reports
 
 MIN_LIST_AGE_S = 3.0  # The source's workers send their gateways one list before the next can remove them.
 
 
 def list_awaited_names(membership: Membership) -> set[str]:
-    """Return the replicas on whose reports the next step depends."""
-    names: set[str] = set()
-    for move in membership.moves[:1]:
-        names.update(address.name for address in membership.list_target_replicas(move))
-        names.update(*map(membership.list_awaited_sources, move.partitions))
-    return names
+    """Return the replicas for which the next step may wait."""
+    if membership.changing_member or not membership.moves:
+        return voters.list_awaited_names(membership)
+    move = membership.moves[0]
+    names = {address.name for address in membership.list_target_replicas(move)}
+    return names.union(*map(membership.list_awaited_sources, move.partitions))
+
+
+def choose_next_step(
+    membership: Membership, reports: Reports, may_change_owners: bool, has_source_restarted: bool = False
+) -> Membership | None:
+    """Return the next generation, if it is due. A failed voter leaves first, and the others change last."""
+    following = voters.choose_urgent_step(membership, reports)
+    following = following or moves.choose_next_step(
+        membership, reports, may_change_owners, has_source_restarted
+    )
+    return following or (voters.choose_planned_step(membership, reports) if may_change_owners else None)
+
+
+def select_step_revisions(snapshot: Snapshot, membership: Membership) -> dict[str, int]:
+    """Return what a step's swap compares. `snapshot` must precede the reports."""
+    keys = (ROUND_KEY, *list_source_epoch_keys(membership), *list_target_epoch_keys(membership))
+    return {key: get_revision(snapshot, key) for key in keys}
 
 
 class Mover:
-    def __init__(self, driver: GateDriver) -> None:
-        self._driver = driver
+    def __init__(self, time_scale: float) -> None:
+        self._time_scale = time_scale
         self._waiting_generation = -1  # Its next step changes the owners, and waits for a gap between rounds.
         self._waiting_since_s = math.inf
 
-    async def take_step(self, snapshot: Snapshot, membership: Membership) -> None:
-        """`snapshot` has `membership`, and precedes the reports, as the comparison of the epoch requires."""
-        driver = self._driver
-        names = list_awaited_names(membership)
-        addresses = [member.address for member in membership.all_members if member.name in names]
-        reports = (await driver.poll_peers(addresses)).reports
-        source_keys = list_source_epoch_keys(membership)
+    def choose_step(self, snapshot: Snapshot, membership: Membership, reports: Reports) -> Membership | None:
+        """`snapshot` has `membership`."""
         has_restarted = any(
-            get_revision(snapshot, key) > snapshot[MEMBERS_KEY].revision for key in source_keys
+            get_revision(snapshot, key) > snapshot[MEMBERS_KEY].revision
+            for key in list_source_epoch_keys(membership)
         )
-        following = moves.choose_next_step(membership, reports, False, has_restarted)
-        if following is None:
-            following = moves.choose_next_step(membership, reports, True, has_restarted)
-            if following is None or not self._may_change_owners(snapshot, membership):
-                return
-        expected = {
-            key: get_revision(snapshot, key)
-            for key in (ROUND_KEY, *source_keys, *list_target_epoch_keys(membership))
-        }
-        if await swap_membership(driver.store, snapshot, following, expected):
-            driver.adopt_membership(following)
+        following = choose_next_step(membership, reports, False, has_restarted)
+        if following is not None:
+            return following
+        following = choose_next_step(membership, reports, True, has_restarted)
+        return following if following and self._may_change_owners(snapshot, membership) else None
 
     def _may_change_owners(self, snapshot: Snapshot, membership: Membership) -> bool:
         """Wait until the gateways have fetched a round's version, but for at most one period."""
@@ -63,7 +69,7 @@ class Mover:
             self._waiting_generation = membership.generation
             self._waiting_since_s = time.monotonic()
         waited_s = time.monotonic() - self._waiting_since_s
-        time_scale = self._driver.config.time_scale
+        time_scale = self._time_scale
         entry = decode_stored(snapshot[ROUND_KEY].value, RoundEntry)
         is_idle = entry.has_ended and abs(time.time() - entry.written_unix_s) * time_scale >= FETCH_PERIOD_S
         return waited_s >= MIN_LIST_AGE_S and (is_idle or waited_s * time_scale >= entry.settings.period_s)

@@ -34,7 +34,7 @@ from joulefed.protocol.membership import (
     check_groups,
     is_majority,
 )
-from joulefed.supervisor.members.steps import Reports, select_copied
+from joulefed.supervisor.members.steps import Reports, register_member, select_copied
 
 Shares = dict[str | None, list[int]]  # The partitions of each group by its name, and of the voters by None.
 
@@ -55,24 +55,39 @@ def add_group(
         )
     if membership.moves:
         raise InputError("partitions are still moving: wait until `joulefed status` shows no move")
+    moved = _choose_moved_partitions(membership, loads)
+    if not moved:
+        raise InputError("no group has a partition to spare: first run `joulefed cluster grow`")
+    is_triple = not membership.groups and len(membership.members) == GROUP_SIZE
+    if is_triple and len(moved) + 1 < membership.partition_count:
+        # The voters become a group, or the new voters would store their share too. No blob changes its list.
+        first_group = Group("group-1", membership.addresses, tuple(range(1, membership.partition_count)))
+        membership = replace(membership, groups=(first_group,))
     group = _create_group(membership, replicas, new_replicas=replicas)
+    move = Move(tuple(sorted(moved)), group.name)
+    return membership.build_successor(groups=(*membership.groups, group), moves=(move,))
+
+
+def _choose_moved_partitions(membership: Membership, loads: Sequence[float]) -> list[int]:
+    """Return the partitions of a new group: each from those whose owners then have the most load."""
     shares = _list_shares(membership)
     moved: list[int] = []
-    while shares:
-        source = max(shares.values(), key=lambda share: _sum_loads(share, loads))
+
+    def compute_owner_load(name: str | None) -> float:
+        return _sum_loads(shares[name], loads) / _count_owners(membership, name)
+
+    while source_names := [name for name, share in shares.items() if set(share) - {0}]:
+        source_name = max(source_names, key=compute_owner_load)
+        source = shares[source_name]
         partition = min(
             (index for index in source if index != 0),
             key=lambda index: _count_same_owner(moved, index) - _count_same_owner(source, index),
-            default=None,
         )
-        if partition is None or _sum_loads([*moved, partition], loads) >= _sum_loads(source, loads):
+        if _sum_loads([*moved, partition], loads) / GROUP_SIZE >= compute_owner_load(source_name):
             break
         source.remove(partition)
         moved.append(partition)
-    if not moved:
-        raise InputError("no group has a partition to spare: first run `joulefed cluster grow`")
-    move = Move(tuple(sorted(moved)), group.name)
-    return membership.build_successor(groups=(*membership.groups, group), moves=(move,))
+    return moved
 
 
 def drain_group(
@@ -92,12 +107,16 @@ def drain_group(
         return membership
     shares = _list_shares(membership)
     shares.pop(name, None)
-    shares = shares or {None: []}
+    if len(shares) > 1 and len(membership.spare_names) < GROUP_SIZE:  # Every voter would store their share.
+        del shares[None]
     moved: Shares = {target: [] for target in shares}
     for partition in sorted(group.partitions, key=lambda index: -loads[index]):
         target = min(
             shares,
-            key=lambda key: (_sum_loads(shares[key], loads), _count_same_owner(shares[key], partition)),
+            key=lambda key: (
+                _sum_loads(shares[key], loads) / _count_owners(membership, key),
+                _count_same_owner(shares[key], partition),
+            ),
         )
         shares[target].append(partition)
         moved[target].append(partition)
@@ -110,18 +129,66 @@ def drain_group(
 
 
 def replace_replica(membership: Membership, name: str, address: ReplicaAddress) -> Membership:
-    """Return the list whose only move takes the partitions of `name` to a group with `address` instead."""
-    if any(address in group.replicas for group in membership.groups):
+    """Return the list in which `address`, a new replica or a spare, takes the place of `name`.
+
+    That is `membership` itself if it already does. `voters.plan_voters` must follow.
+    """
+    lasting_groups = membership.lasting_groups
+    is_spare = address.name in membership.spare_names and address in membership.addresses
+    is_placed = any(address in group.replicas for group in lasting_groups)
+    is_known = is_placed or any(member.address == address for member in membership.members)
+    if is_known and membership.is_leaving(name):
         return membership
-    source = next(
-        (item for item in membership.groups if item.partitions and name in item.replica_names), None
-    )
+    sources = [group for group in membership.groups if name in group.replica_names]
+    source = next((item for item in sources if item.partitions), None)
+    source = source or next((item for item in sources if item in lasting_groups), None)
+    if source is None and not (membership.groups and membership.find_member(name)):
+        raise InputError(
+            f"name={name!r} is not a replica of a cluster with groups: "
+            "in any other, use `joulefed replica add` and `replica remove`"
+        )
+    if is_known and (source is None or is_placed or not is_spare):
+        raise InputError(f"{address.name} is already a replica, and cannot take the place of {name}")
     if source is None:
-        raise InputError(f"name={name!r} is not a replica of a group that has partitions")
+        return register_member(membership, address)
     replicas = [address if item.name == name else item for item in source.replicas]
-    group = _create_group(membership, replicas, new_replicas=[address])
-    move = Move(source.partitions, group.name, lost_name=name)
-    return membership.build_successor(groups=(*membership.groups, group), moves=(move,))
+    group = _create_group(membership, replicas, new_replicas=[] if is_spare else [address])
+    queue = _queue_replacement(membership, source, group.name, name)
+    return membership.build_successor(groups=(*membership.groups, group), moves=queue)
+
+
+def remove_spare(membership: Membership, name: str) -> Membership:
+    """Return `membership` itself if `name` is leaving; otherwise the list for `voters.plan_voters`."""
+    if membership.is_leaving(name):
+        return membership
+    for group in membership.lasting_groups:
+        if name in group.replica_names:
+            raise InputError(
+                f"{name} belongs to {group.name}: use `joulefed replica replace` or `group drain`"
+            )
+    if membership.find_member(name) is None:
+        names = [member.name for member in membership.all_members]
+        raise InputError(f"name={name!r} is not one of the replicas {names}")
+    return membership.build_successor()
+
+
+def _queue_replacement(membership: Membership, source: Group, target: str, name: str) -> tuple[Move, ...]:
+    """Cancel an earlier replacement in `source`. Only a copy that does not involve it stays ahead."""
+    copying_moves = []
+    later_moves = []
+    for move in membership.moves:
+        group = membership.get_group(move.target)
+        names = {address.name for address in membership.list_target_replicas(move)}
+        if group == source:
+            later_moves.append(replace(move, target=target, is_copying=False))
+        elif group is not None and not source.replica_names.isdisjoint(names):
+            continue
+        elif move.is_copying and name not in names and set(source.partitions).isdisjoint(move.partitions):
+            copying_moves.append(move)
+        else:
+            later_moves.append(replace(move, is_copying=False))
+    own_moves = [Move(source.partitions, target, lost_name=name)] if source.partitions else []
+    return (*copying_moves, *own_moves, *later_moves)
 
 
 def choose_next_step(
@@ -131,6 +198,8 @@ def choose_next_step(
 
     `has_source_restarted` tells whether the epoch of a source has changed since `membership` was stored.
     """
+    if membership.changing_member is not None:
+        return None
     if not membership.moves:
         return _delete_empty_groups(membership) if may_change_owners else None
     move, *later_moves = membership.moves
@@ -168,7 +237,11 @@ def _delete_empty_groups(membership: Membership) -> Membership | None:
         return None
     remaining_names = {member.name for member in replace(membership, groups=groups).all_members}
     removed_names = {member.name for member in membership.all_members} - remaining_names
-    return membership.build_successor(groups=groups, removed_names=membership.removed_names | removed_names)
+    return membership.build_successor(
+        groups=groups,
+        removed_names=membership.removed_names | removed_names,
+        planned_voters=membership.planned_voters if groups else frozenset(),
+    )
 
 
 def _has_group(membership: Membership, replicas: Sequence[ReplicaAddress]) -> bool:
@@ -190,11 +263,15 @@ def _create_group(
 
 
 def _list_shares(membership: Membership) -> Shares:
-    """The voters take a share only if none of them also has that of a group."""
     shares: Shares = {group.name: list(group.partitions) for group in membership.groups if group.partitions}
-    if all(group.replica_names.isdisjoint(membership.owner_names) for group in membership.groups):
-        shares[None] = membership.list_colocated_partitions(0)
-    return shares
+    return shares | {None: membership.list_colocated_partitions(0)}
+
+
+def _count_owners(membership: Membership, group_name: str | None) -> int:
+    """Without a spare, the voters' share comes on top of that of their groups."""
+    if group_name is not None:
+        return GROUP_SIZE
+    return max(len(membership.spare_names), 1) if membership.groups else len(membership.members)
 
 
 def _sum_loads(partitions: Sequence[int], loads: Sequence[float]) -> float:

@@ -17,10 +17,13 @@ from joulefed.protocol.membership import (
     MemberState,
     ReplicaAddress,
     check_addresses,
+    check_groups,
     is_majority,
 )
 
 MAX_GROWTH_STEP_COUNT = 3 * MAX_REPLICA_COUNT  # Bounds the move to etcd and three steps of each new member.
+
+LEAVING_STATES = (MemberState.DRAINING, MemberState.REMOVING)
 
 
 class MemberReport(NamedTuple):
@@ -29,17 +32,10 @@ class MemberReport(NamedTuple):
     is_waiting: bool  # Its etcd works, and waits at the start gate.
     stored_generation: int
     copied_generation: int  # Negative until its workers have caught up, and while its disk takes no writes.
+    can_run_etcd: bool = True
 
 
 Reports = Mapping[str, MemberReport]
-
-
-def require_no_groups(membership: Membership) -> None:
-    if membership.groups:
-        raise InputError(
-            "the voters of a cluster with groups cannot be added or removed: "
-            "use `joulefed group add`, `group drain` or `replica replace`"
-        )
 
 
 def register_member(membership: Membership, address: ReplicaAddress) -> Membership:
@@ -49,9 +45,11 @@ def register_member(membership: Membership, address: ReplicaAddress) -> Membersh
     if address.name in membership.removed_names:
         raise InputError(f"name={address.name!r} belonged to a removed replica, and is never used again")
     with translate_errors(ValueError, f"cannot add {address.name}"):
-        check_addresses(
-            [*(member.address for member in membership.members), address], membership.partition_count
-        )
+        voters = [*(member.address for member in membership.members), address]
+        check_addresses(voters, membership.partition_count)
+        check_groups(membership.groups, voters, membership.partition_count)
+    if membership.is_storage_only(address.name):
+        raise InputError(f"{address.name} is already a replica of a group")
     return membership.build_successor(members=(*membership.members, Member(address, MemberState.REGISTERED)))
 
 
@@ -62,7 +60,7 @@ def begin_removal(membership: Membership, name: str, reports: Reports) -> Member
         raise InputError(
             f"name={name!r} is not one of the replicas {[item.name for item in membership.members]}"
         )
-    if member is None or member.state in (MemberState.DRAINING, MemberState.REMOVING):
+    if member is None or member.state in LEAVING_STATES:
         return membership
     if member.state is MemberState.REGISTERED:
         return _delete_member(membership, name)
@@ -116,7 +114,7 @@ def list_awaited_members(membership: Membership, reports: Reports) -> list[str]:
 
     The joining replica may have been removed since the snapshot, while a silent one joined the real cluster.
     """
-    is_removal = membership.select_names(MemberState.DRAINING, MemberState.REMOVING)
+    is_removal = membership.select_names(*LEAVING_STATES)
     if is_removal or not membership.can_be_outgrown:
         return []
     names = [name for name, report in reports.items() if report.stored_generation <= membership.generation]
@@ -142,6 +140,8 @@ def _set_state(membership: Membership, name: str, state: MemberState) -> Members
 
 def _delete_member(membership: Membership, name: str) -> Membership:
     members = tuple(member for member in membership.members if member.name != name)
+    if membership.list_group_peers(name):  # It only ceases to be a voter.
+        return membership.build_successor(members=members)
     successor = membership.build_successor(members=members, removed_names=membership.removed_names | {name})
     if len(membership.owner_names) == 1:  # `name` can still join a snapshot, whose lists must stay older.
         return replace(successor, generation=successor.generation + MAX_GROWTH_STEP_COUNT)

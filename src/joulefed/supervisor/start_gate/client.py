@@ -46,6 +46,7 @@ class GateStatus(msgspec.Struct, frozen=True):
     etcd_error: str = ""  # Why its running etcd member counts in no majority.
     admits_new_gateways: bool = False  # See `storage/pilot_marker.py`.
     zones: dict[str, str] | None = None  # Those in its configuration.
+    can_run_etcd: bool = True  # Only a replica that is no voter checks that.
 
 
 class PositionReport(msgspec.Struct, frozen=True):
@@ -82,6 +83,7 @@ class PeerStatuses(msgspec.Struct):
                 reply.state is Phase.WAITING,
                 reply.stored_generation,
                 -1 if reply.disk_error or reply.etcd_error else reply.copied_generation,
+                reply.can_run_etcd,
             )
             for replica, reply in self.replies.items()
         }

@@ -92,6 +92,7 @@ class GateDriver(ABC):
         self.revoked_serials: frozenset[str] = frozenset()
         self.other_releases: dict[str, str] = {}  # Of the reachable peers that do not run this release.
         self.membership_changed = asyncio.Event()
+        self._role_changed = asyncio.Event()  # The bundle's list now needs the other kind of driver.
         self._workers = workers
         self._metadata_revision = 0
         self._metadata_read_at_s = 0.0  # The start of the read that gave `revoked_serials`.
@@ -109,8 +110,13 @@ class GateDriver(ABC):
 
     @property
     def group_peers(self) -> list[ReplicaAddress]:
-        groups = (group for group in self.membership.groups if self.config.name in group.replica_names)
-        return list({address for group in groups for address in group.replicas} - {self.config.address})
+        names = self.membership.list_group_peers(self.config.name)
+        return [member.address for member in self.membership.all_members if member.name in names]
+
+    @property
+    def has_other_role(self) -> bool:
+        """Whether this replica of a group has become a voter, or has ceased to be one."""
+        return self.membership.is_storage_only(self.config.name)
 
     @property
     def pending_serials(self) -> frozenset[str]:
@@ -152,7 +158,7 @@ class GateDriver(ABC):
             __version__,
             self.membership,
             self._cache.stored_generation,
-            self._workers.copied_generation,
+            -1 if self.has_other_role else self._workers.copied_generation,
             self.pending_serials,
             self.is_rebuilding,
             self._disk_error if self.state.phase is Phase.SERVING else "",
@@ -171,11 +177,14 @@ class GateDriver(ABC):
             # The holders of a peer's tokens were a majority of the earlier list.
             self.state = replace(self.state, stop_tokens=frozenset())
             self.membership_changed.set()
-            self._workers.adopt_membership(self.membership)
+            if not self.has_other_role:
+                self._workers.adopt_membership(self.membership)
             states = {member.name: member.state.value for member in self.membership.members}
             logger.info("members_changed", generation=self.membership.generation, members=states)
         if self.config.name in self.membership.removed_names:
             self.submit_event(Signal.REMOVED, self.state.generation)
+        if self.has_other_role and self._cache.stored_generation == self.membership.generation:
+            self._role_changed.set()
 
     async def read_metadata(self, store: MetadataStore | None = None) -> Snapshot:
         """Read every key, and adopt the member list and the revocations."""
@@ -223,6 +232,10 @@ class GateDriver(ABC):
 
     async def run_until_stopped(self, stop_requested: asyncio.Event) -> None:
         await wait_for_first(stop_requested.wait(), self.run_gate())
+
+    async def wait_for_other_role(self) -> None:
+        await self._role_changed.wait()
+        logger.info("role_changed", is_voter=not self.membership.is_storage_only(self.config.name))
 
     async def run_gate(self) -> None:
         """Run until cancelled, then stop every child process."""
