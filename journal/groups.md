@@ -46,7 +46,7 @@ With one epoch, a crash loop of any of 30 machines would repeat every commit in 
 It never votes, so it needs no permission (`supervisor/start_gate/storage_driver.py`). Its disk may be old or empty all the same, and the rule for blobs covers that:
 raise the epoch, so that no commit can still count a copy on the earlier disk; then fetch what lacks a majority without this machine; then serve. Writes that it accepts meanwhile are real copies, and count.
 The catch-up needs both peers' listings, unless those that answer have caught up themselves and meet every majority. So a restart beside a lost peer waits, as in a cluster of three, and `cluster vouch` overrides that.
-It has no stop tokens, so that holds after a clean stop too. If a whole group loses its disks, the heads in etcd still name the lost segments: the partitions never start, and give no wrong answer.
+A clean stop [leaves a proof](voters.md#a-clean-stop-beside-a-lost-peer) instead. If a whole group loses its disks, the heads in etcd still name the lost segments: the partitions never start, and give no wrong answer.
 
 **A restore while it runs.** A voter's workers stop with its etcd member. These would keep running, and ask the new etcd cluster for the keys after their last revision. It has none, so they would
 serve the old version for ever. Their stores therefore stay with the etcd cluster id of their first confirmed response. The supervisor finds the new cluster, sets aside the old blobs, and starts them again.
@@ -63,7 +63,7 @@ So a gateway that was offline while its group was drained finds the new one thro
 `cluster init` forms groups from six machines on. Each takes one machine from each of the three zones that have the most left; if that is impossible, it refuses. Consecutive partitions go to one group, so that
 the owners' round-robin stays even. Five voters are then spread so that no zone has more than two, and no group either, except with exactly six machines.
 With three voters, 3 of the 66 pairs of 12 machines would stop everything. With five, no pair stops more than one group.
-The one or two machines beyond a multiple of three become voters, where they take work from the others. A lost machine is replaced by a new one, not by them.
+The one or two machines beyond a multiple of three become voters. [A later entry](voters.md) gives them a share of the partitions, and lets the voters change.
 
 A triple tolerates one lost disk. Seven replicas used to tolerate three, and five still tolerate two.
 
@@ -87,6 +87,7 @@ The source deletes, which no change of members did. That makes two races, and on
 - A target machine has lost its disk, and is catching up from the source when the source deletes. It would take the empty listings for complete ones. But it has raised the epoch, so the step fails.
 
 The source must be read in full, too. **The copy asks every replica of the source, and the last step compares the source's epoch.** If that has changed since the copy began, a new generation repeats it.
+A source that stays in the cluster now [hands over](voters.md#a-silent-source) instead of being awaited.
 The exception is a replica that the operator replaces, or names as lost. While it is silent it counts as its group's damaged disk, so a corrupt file on a second one can lose a blob.
 
 ### A group without its majority

@@ -177,6 +177,9 @@ class ClusterModel:
             if self.random.random() < 0.15 and (can_time_out or gate.must_stop_for_comparison(phases)):
                 self.stop(machine)
 
+    def choose_step(self, machine: Machine) -> Membership | None:
+        return steps.choose_next_step(machine.membership, self._collect_reports(machine))
+
     def _list_peers(self, machine: Machine) -> list[Machine]:
         return [
             self.machines[item.name] for item in machine.membership.addresses if item.name != machine.name
@@ -360,9 +363,9 @@ class ClusterModel:
         machine.phase, machine.is_isolated = Phase.SERVING, False
         self._copy_blobs(machine, peers)
         self._write_blob(machine, peers)
-        following = steps.choose_next_step(machine.membership, self._collect_reports(machine))
+        following = self.choose_step(machine)
         if following is not None:
-            voters = frozenset(voter for voter in applied.voters if voter[0] not in following.removed_names)
+            voters = frozenset(voter for voter in applied.voters if following.find_member(voter[0]))
             if voters == applied.voters or self._remove_voters(machine, voters):
                 self._change_members(
                     machine, lambda current, _: following if current == applied.membership else current
