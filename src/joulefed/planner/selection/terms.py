@@ -26,6 +26,9 @@ LATE_TARGET_RATIO = 1.25  # To the last round's delay.
 LAST_REPORT_DELAY_S = 4.5  # After the target, so that the last reports do not compete with the publication.
 # Gateways hold updates for this part of the expected round, if a reply could not shorten the hold in time.
 HOLD_FRACTION, HOLD_MARGIN_S = 0.8, 0.5
+# A first round has no earlier delay to compare with, but so many check-ins make its forecast accurate.
+MIN_MEASURED_COUNT = 5000
+MEASURED_HOLD_FRACTION = 0.85
 EARLY_POLL_AIRTIME_FRACTION = 0.4  # Of the longest chosen upload: a shorter one polls as early as possible.
 REPLY_STEP_COUNT = 2.5  # The replies to a burst of reports arrive within this many steps.
 POLL_LEAD_FRACTION = 0.05  # Of the time left: a spare polls this long before its last useful start.
@@ -68,6 +71,12 @@ class Terms:
         delay_s = state.get_elapsed_time(self.forecast.target.earliest_quorum_at_s)
         if (previous_s := state.statistics.close_delay_s) and can_shorten and not progress.is_local.any():
             delay_s = min(delay_s, 1.1 * previous_s) - HOLD_MARGIN_S
+        elif (
+            not previous_s
+            and state.arrivals.arrived_count > MIN_MEASURED_COUNT
+            and not progress.is_local.any()
+        ):
+            delay_s *= MEASURED_HOLD_FRACTION
         else:  # Only an update shows whether a local job has succeeded.
             delay_s = HOLD_FRACTION * min(delay_s, previous_s or HOLD_FRACTION * delay_s)
         # A sum of updates takes longer to send than one.
