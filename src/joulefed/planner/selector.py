@@ -53,6 +53,7 @@ class Selector:
         self._state: RoundState | None = None  # It outlasts the round, to learn from sensors that wake later.
         self._peers: Sequence[PartitionForecast] = ()  # At the last plan.
         self._snapshot: Snapshot | None = None
+        self._closing_forecast: PartitionForecast | None = None  # A new one would delay the version.
 
     def build_plan(
         self, reports: Reports, now_s: float, peers: Sequence[PartitionForecast] = (), *, is_open: bool = True
@@ -147,6 +148,8 @@ class Selector:
     def _forecast_round(self, now_s: float) -> PartitionForecast:
         ledger, statistics, state = self.ledger, self._history.statistics, self.follow_ledger(now_s)
         if state and ledger.spec:
+            if self._closing_forecast and self._closing_forecast.round_id == ledger.round_id:
+                return self._closing_forecast
             if not ((snapshot := self._snapshot) and snapshot.awaits_reports(now_s)):
                 snapshot = self._get_snapshot(state, now_s)
             forecast = snapshot.build_partition_forecast(now_s)
@@ -168,6 +171,8 @@ class Selector:
         ledger, statistics, state = self.ledger, self._history.statistics, self.follow_ledger(now_s)
         if not (state and ledger.spec):
             return
+        if self._snapshot:
+            self._closing_forecast = self._snapshot.build_partition_forecast(now_s)
         tally, settings, self._snapshot = Tally(state, self._peers, now_s), state.spec.settings, None
         if state.failing_bits:  # The tally may have found that only after it had measured the success rates.
             tally = Tally(state, self._peers, now_s)

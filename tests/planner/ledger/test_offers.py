@@ -210,3 +210,25 @@ def test_update_that_overtakes_its_hand_over_leaves_a_job_that_was_committed(led
     assert ledger.get_jobs(SENSOR)[["mode", "model", "estimated_j"]].tolist() == [(Mode.LOCAL, 0, 3.0)]
     send_report(ledger, 0, hand_over_j=0.5)
     assert ledger.get_jobs(SENSOR)[["mode", "model", "estimated_j"]].tolist() == [(Mode.OFFLOAD, 1, 0.5)]
+
+
+def test_held_offers_are_found_after_sensors_are_added_and_their_indexes_reused():
+    ledger = Ledger()
+    ledger.declare_gateways(build_gateways(np.arange(2), farm=np.arange(2)))
+    ledger.declare_sensors(build_sensors(np.arange(200), farm=np.arange(200) % 2))
+
+    def assert_found():
+        ledger.jobs.phase[:] = JobPhase.OFFERED
+        ledger.jobs.holder[:] = ledger.sensors.farm
+        for farm in range(2):
+            expected = (ledger.sensors.farm == farm).nonzero()[0]
+            assert ledger.find_held_offers(np.array([farm])).tolist() == expected.tolist()
+
+    assert_found()
+    ledger.declare_sensors(build_sensors(np.array([200, 201]), farm=[1, 0]))
+    assert_found()
+    ledger.forget_sensors(np.array([1, 2]))
+    ledger.declare_sensors(build_sensors(np.array([1]), farm=0))
+    assert_found()
+    ledger.declare_sensors(build_sensors(np.array([2]), farm=1))
+    assert_found()

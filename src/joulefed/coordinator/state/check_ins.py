@@ -16,7 +16,7 @@ from itertools import accumulate, pairwise, starmap
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import fields, replace
 from numpy.typing import NDArray
 
 from joulefed.coordinator.log.formats import PlanEntry
@@ -43,6 +43,9 @@ LOGGED_PERIOD_COUNT = 4  # For so many periods after a round's deadline, a pause
 
 _MODES = {mode.value: mode for mode in Mode}
 _REASONS = {reason.value: reason for reason in DecisionReason}
+_OFFER_FIELDS_DTYPE = np.dtype(
+    [(field.name, field.type if field.type in (int, float) else object) for field in fields(Offer)]
+)
 # For a sensor that will not ask again, and for one that must send its profile.
 _IGNORED_DECISION_ARRAY = np.array(Decision(Mode.SIT_OUT, DecisionReason.NOT_NEEDED), object)
 _UNREGISTERED_DECISION_ARRAY = np.array(UNREGISTERED_DECISION, object)
@@ -292,24 +295,25 @@ def _prepare_offers(partition: Partition, view: View, rows: Records) -> Callable
     min_energy_j[rows["reason"] == DecisionReason.LAST_RESORT.value] = 0.0
     max_budget_j = rows["budget_j"] * ledger.batteries.is_cell[sensors]
     model_ids = _list_model_ids(view)[rows["model"]]
-    table = np.rec.fromarrays(
-        (
-            _look_up_objects(registry.sensor_ids.__getitem__, sensors),
-            _look_up_objects(_MODES.get, rows["mode"]),
-            _look_up_objects(_REASONS.get, rows["reason"]),
-            _look_up_objects(registry.gateway_ids.get, rows["gateway"]),
-            rows["limit_j"],
-            cost_scales,
-            rows["priority_scale"],
-            rows["headroom_j"],
-            profile_tags,
-            boot_counts,
-            *charges,
-            min_energy_j,
-            max_budget_j,
-            model_ids,
-        )
-    ).view(np.ndarray)
+    columns = (
+        _look_up_objects(registry.sensor_ids.__getitem__, sensors),
+        _look_up_objects(_MODES.get, rows["mode"]),
+        _look_up_objects(_REASONS.get, rows["reason"]),
+        _look_up_objects(registry.gateway_ids.get, rows["gateway"]),
+        rows["limit_j"],
+        cost_scales,
+        rows["priority_scale"],
+        rows["headroom_j"],
+        profile_tags,
+        boot_counts,
+        *charges,
+        min_energy_j,
+        max_budget_j,
+        model_ids,
+    )
+    table = build_records(
+        _OFFER_FIELDS_DTYPE, len(rows), **dict(zip(Offer.__struct_fields__, columns, strict=True))
+    )
     return lambda part: tuple(starmap(Offer, table[part].tolist()))
 
 

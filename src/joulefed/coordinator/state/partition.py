@@ -161,7 +161,7 @@ class Partition:
     def _apply_archive(self, archive: RoundArchive, ref: BlobRef) -> None:
         self.retained_rounds = self._list_retained_rounds(archive.receipts, archive.retained_round_id, ref)
         self.archive_count += 1
-        self.registry.release_expanded_sensors()
+        self.registry.compact_sensors()
         self.spec = None
         self.receipts = {}
         self.planner.adopt_estimates(archive.decompress_estimates())
@@ -226,7 +226,7 @@ class Partition:
         self.segment_count = 0
         self.archive_count = 0
         self.declaration_count = 0
-        self.registry.release_expanded_sensors()
+        self.registry.compact_sensors()
         self.spec, self.receipts = None, {}
         self.planner.adopt_estimates(checkpoint.decompress_estimates())
 

@@ -48,7 +48,7 @@ class RegisteredFarm(msgspec.Struct, dict=True):
 
     @cached_property
     def expanded_sensors(self) -> dict[str, int]:
-        """`sensors`, which then stay decoded. `store_sensors` must follow a change."""
+        """`sensors`, which then stay decoded."""
         stored = self.stored_sensors
         return _SENSORS_DECODER.decode(stored) if isinstance(stored, bytes) else stored
 
@@ -103,10 +103,12 @@ class Registry(msgspec.Struct, dict=True):
                 names[sensor] = name
         return names
 
-    def release_expanded_sensors(self) -> None:
-        """Free the farms' `expanded_sensors`, unless `sensor_ids` shares their strings."""
-        if "sensor_ids" not in vars(self):
-            for farm in self.farms.values():
+    def compact_sensors(self) -> None:
+        """Encode the small farms' ids. Free `expanded_sensors`, unless `sensor_ids` shares the strings."""
+        for farm in self.farms.values():
+            if isinstance(farm.stored_sensors, dict):
+                farm.store_sensors(farm.stored_sensors)
+            if "sensor_ids" not in vars(self):
                 vars(farm).pop("expanded_sensors", None)
 
     def pop_changed_gateways(self, lists_all: bool) -> list[RegisteredGateway]:
@@ -202,7 +204,7 @@ class Registry(msgspec.Struct, dict=True):
         rows, sensors, names = build_profile_rows(entries), [], vars(self).get("sensor_ids")
         for farm_id, farm_entries in groupby(entries, attrgetter("farm_id")):
             farm = self.farms[farm_id]
-            indexes = farm.expanded_sensors
+            indexes = farm.stored_sensors = farm.expanded_sensors  # Until `compact_sensors`.
             for entry in farm_entries:
                 if self.free_sensors and entry.sensor_id not in indexes:
                     indexes[entry.sensor_id] = self.free_sensors.pop()
@@ -211,7 +213,6 @@ class Registry(msgspec.Struct, dict=True):
                     self.saved_round_ids.append(-1)
                 if names is not None:
                     names[sensor : sensor + 1] = [entry.sensor_id]
-            farm.store_sensors(indexes)
         rows["sensor"], rows["farm"] = sensors, [self.farms[entry.farm_id].index for entry in entries]
         return rows
 
@@ -230,9 +231,7 @@ class _FormerFields(msgspec.Struct):
 def decode_registry(data: bytes, round_id: int) -> tuple[Registry, list[int]]:
     """Return the registry in the checkpoint of `round_id`, and its `profile_orders` if it has any."""
     registry = msgspec.msgpack.decode(data, type=Registry)
-    for farm in registry.farms.values():
-        if isinstance(farm.stored_sensors, dict):
-            farm.store_sensors(farm.stored_sensors)
+    registry.compact_sensors()
     former = msgspec.msgpack.decode(data, type=_FormerFields)
     if not registry.saved_round_ids:
         sensors = range(len(former.profile_orders))

@@ -15,7 +15,6 @@ replacement, so through any other gateway or connection the sensor can get only 
 import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -56,6 +55,7 @@ from joulefed.protocol.sensor_energy import MQTT_BUDGET_J, MQTT_GOODPUT_BPS
 from joulefed.protocol.settings import RoundSettings
 
 DRAIN_HISTORY_LENGTH = 7
+MAX_UNSORTED_FRACTION = 0.02  # Of the sensors. Most commits of a large partition declare a few.
 _DEFAULT_PERIOD_S = RoundSettings(quorum=1).period_s
 _PROFILE_FIELDS = SensorProfile.__struct_fields__
 _EXPLAINED_FIELDS = DECISION_DTYPE[["sensor", "mode", "reason", "gateway", "budget_j"]]
@@ -98,6 +98,9 @@ class Ledger:
         self.jobs = JobTable()
         self.energy = EnergyTable()
         self.batteries = BatteryTable()
+        # The first sensors in the order of their farms, and the offset of each farm's first.
+        self._sensors_by_farm: Indexes = np.empty(0, np.int64)
+        self._farm_offsets: list[int] = []
 
     def get_tables(self) -> dict[str, Table]:
         return {name: value for name, value in vars(self).items() if isinstance(value, Table)}
@@ -155,6 +158,8 @@ class Ledger:
         self.dispute_profiles(sensors[self.find_changed_profiles(rows)])
         has_new_costs = self.find_changed_profiles(rows, "train_j", "tx_power_w", "rx_power_w")
         self.energy.reset_costs(sensors[has_new_costs])
+        if (sensors[self.sensors.farm[sensors] != rows["farm"]] < len(self._sensors_by_farm)).any():
+            self._sensors_by_farm = self._sensors_by_farm[:0]
         self._upsert_rows(self.sensors, rows, sensors)
         self.sensors.has_profile[sensors] = True
         self.update_profile_tags(sensors)
@@ -189,18 +194,23 @@ class Ledger:
         """Free the indexes of silent `sensors` for other sensors."""
         for table in self.get_sensor_tables():
             table.reset_rows(sensors)
+        self._sensors_by_farm = self._sensors_by_farm[:0]
 
     def _upsert_rows(self, table: Table, rows: Records, indexes: Indexes) -> None:
         table.ensure_rows(int(indexes.max(initial=-1)) + 1)
         self.farms.ensure_rows(int(rows["farm"].max(initial=-1)) + 1)
         table.write_records(indexes, rows)
-        vars(self).pop("_sensors_by_farm", None)
 
-    @cached_property
-    def _sensors_by_farm(self) -> tuple[Indexes, list[int]]:
-        """All sensors in the order of their farms, and the offset of each farm's first."""
-        ends = np.bincount(self.sensors.farm, minlength=self.farms.row_count).cumsum()
-        return sort_keys(self.sensors.farm), [0, *ends.tolist()]
+    def _cover_farms(self, farms: set[int]) -> Indexes:
+        """Return distinct sensors that include those of `farms`, and few others."""
+        sensor_count = self.sensors.row_count
+        if len(self._sensors_by_farm) < (1 - MAX_UNSORTED_FRACTION) * sensor_count:
+            self._sensors_by_farm = sort_keys(self.sensors.farm)
+            self._farm_offsets = [0, *np.bincount(self.sensors.farm).cumsum().tolist()]
+        order = self._sensors_by_farm
+        offsets = self._farm_offsets
+        parts = [order[offsets[farm] : offsets[farm + 1]] for farm in farms if farm + 1 < len(offsets)]
+        return np.concatenate([*parts, np.arange(len(order), sensor_count)])
 
     # Rounds
 
@@ -522,9 +532,7 @@ class Ledger:
         """Return the sensors, in order, with an offer at one of `holders`. It reads only their farms."""
         if not (len(holders) and (self.jobs.phase == JobPhase.OFFERED.value).any()):
             return holders[:0]
-        farms = set(self.gateways.farm[holders].tolist())
-        order, offsets = self._sensors_by_farm
-        sensors = np.concatenate([order[offsets[farm] : offsets[farm + 1]] for farm in farms])
+        sensors = self._cover_farms(set(self.gateways.farm[holders].tolist()))
         sensors = sensors[self.jobs.phase[sensors] == JobPhase.OFFERED.value]
         is_holder = np.bincount(holders, minlength=self.gateways.row_count) > 0
         return np.sort(sensors[is_holder[self.jobs.holder[sensors]]])
