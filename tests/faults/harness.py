@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
+from unittest import mock
 
 import msgspec
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 from joulefed.audit.auditor import RemoteLog
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
+from joulefed.deployment import access
 from joulefed.deployment.local import LocalCluster
 from joulefed.errors import UnavailableError
 from joulefed.gateway.round.core import RoundCore
@@ -76,6 +78,7 @@ class Setup(msgspec.Struct, frozen=True):
     # Unless 0, a batch with larger sums is staged.
     max_inline_sums_bytes: int = 0
     defers_checkpoints: bool = False  # Every partition does, like one of 10,000 sensors.
+    pages_revocations: bool = False  # Each revoked gateway moves to a blob, as after 100 others.
 
     @property
     def disk_type(self) -> type[Disk]:
@@ -336,6 +339,8 @@ async def open_harness(directory: Path, setup: Setup) -> AsyncIterator[Harness]:
         stack.enter_context(cluster)
         stack.enter_context(route_learned_addresses())
         stack.enter_context(scale_report_ages(setup.time_scale))
+        if setup.pages_revocations:
+            stack.enter_context(mock.patch.object(access, "MAX_UNPAGED_COUNT", 0))
         stack.push_async_callback(harness.network.close)
         stack.callback(lambda: [replica.kill() for replica in harness.machines.values()])
         await stack.enter_async_context(harness.operator)

@@ -78,6 +78,8 @@ _GROUP_NEUTRAL_KINDS = (
     "throttle_replica",
     "slow_down_link",
     "slow_down_disk_of_owner",
+    "revoke_certificate",
+    "quarantine_farm",
 )
 
 
@@ -151,6 +153,7 @@ def create_schedule(seed: int, chosen_kinds: list[str] | None = None, replica_co
         fleet=FleetShape(old_gateway_interval=4 if generator.random() < 0.7 else 1000),
         retention_s=600.0 if generator.random() < 0.2 else None,
         device_transports=("tcp", "udp") if seed % 4 == 1 else (),
+        pages_revocations=random.Random(f"{seed}/pages").random() < 0.5,
     )
     kinds = [kind for kind in CLUSTER_KINDS if setup.replica_count > 1 or kind not in REPLICATED_KINDS]
     single_kind = chosen_kinds[seed % len(chosen_kinds)] if chosen_kinds else kinds[seed // 3 % len(kinds)]
@@ -204,6 +207,7 @@ def create_group_schedule(seed: int, chosen_kinds: list[str] | None, replica_cou
         max_inline_sums_bytes=generator.choice((0, SINGLE_UPDATE_SUMS_BYTES)),
         retention_s=1500.0 if seed % 5 == 3 else None,
         device_transports=("tcp",) if seed % 4 == 1 else (),
+        pages_revocations=True,
     )
     triggers = (Trigger.SEGMENT_WRITTEN, Trigger.MODEL_WRITTEN, *_ROUND_TRIGGERS, Trigger.UPLOAD_PEAK)
 

@@ -59,6 +59,8 @@ def install_counters(log_path: Path) -> None:
             increment_counter("batch_blobs.written")
         elif kind is BlobKind.PAYLOAD:
             increment_counter("payloads.written")
+        elif kind is BlobKind.CONTROL:
+            increment_counter("control_pages.written")
         return ref
 
     @wrap_method(ReplicatedBlobStore)
