@@ -211,12 +211,12 @@ class Harness:
         return max(head.payload_round_id for head in view.heads)
 
     async def scan_disks(self) -> None:
-        """Record which batches each replica stores. All must be ready, and no member may be changing."""
+        """Record which batches each replica stores. No catch-up or change may be in progress."""
         start_s = time.monotonic()
         membership = await retry_until_available(self.operator.get_membership)
 
         def read_markers(name: str, partition: int) -> set[bytes] | None:
-            replica = self.replicas[name]
+            replica = self.machines[name]
             return None if replica is self.corrupt_replica else replica.disk.read_markers(partition)
 
         markers = [

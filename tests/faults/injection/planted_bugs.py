@@ -21,9 +21,10 @@ from joulefed.storage.blobs import compute_digest
 from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.storage.repair import Repairer
 from joulefed.storage.replication import ReplicatedBlobStore
+from joulefed.supervisor.start_gate import driver
 from joulefed.supervisor.start_gate.etcd_driver import EtcdGateDriver
 from joulefed.supervisor.start_gate.gate import Signal
-from tests.faults.injection.patching import wrap_method
+from tests.faults.injection.patching import replace_attribute, wrap_method
 
 
 def acknowledge_before_replication() -> None:
@@ -146,6 +147,11 @@ def skip_catch_up() -> None:
     _disable_repair()
 
 
+def accept_any_blob_proof() -> None:
+    replace_attribute(driver, "has_stop_proof", lambda *arguments: True)
+    _disable_repair()
+
+
 def ignore_shares_of_added_models() -> None:
     @wrap_method(FarmLimits)
     def __init__(original, limits, *arguments):  # noqa: N807
@@ -176,6 +182,7 @@ PLANTED_BUGS = {
         publish_without_lost_group,
         abandon_before_deadline,
         skip_catch_up,
+        accept_any_blob_proof,
         ignore_shares_of_added_models,
         omit_content_in_open_round,
     )

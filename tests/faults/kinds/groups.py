@@ -52,7 +52,10 @@ async def lose_group(fault: Fault) -> None:
 
 
 async def leave_group_with_old_disk(fault: Fault) -> None:
-    """Publish without one replica of a group. Then leave only that one, and another with an old disk."""
+    """Publish without one replica of a group. Then leave only that one, and another with an old disk.
+
+    Half of the time, the old disk has the proof of a clean stop.
+    """
     harness = fault.harness
     group = fault.generator.choice(_list_dispensable_groups(fault))
     lagging, fault.target, witness = fault.generator.sample(_list_replicas(fault, group), 3)
@@ -63,6 +66,12 @@ async def leave_group_with_old_disk(fault: Fault) -> None:
     async with disks.allow_disk_loss(fault):
         await harness.wait_until_ready(*harness.replicas)
         async with fault.lock_all_replicas():
+            if fault.generator.random() < 0.5:
+                await fault.target.stop_cleanly()
+                harness.log_event(f"{fault.target.name} has stopped cleanly")
+                await asyncio.to_thread(fault.target.disk.save_copy)
+                fault.target.start()
+                await harness.wait_until_ready(fault.target.name)
             with harness.network.apply_rule(Rule(is_blob_flow, resets=True)):
                 await fault.wait_for_progress()
                 kill_at_once([fault.target, witness])
@@ -71,6 +80,24 @@ async def leave_group_with_old_disk(fault: Fault) -> None:
                 fault.target.start()
                 await asyncio.sleep(disks.STALE_MAJORITY_S + fault.duration_s)
                 witness.start()
+        await harness.wait_until_ready(*harness.replicas)
+        await harness.scan_disks()
+
+
+async def restart_beside_lost_peer(fault: Fault) -> None:
+    """While one replica of a group is gone, a second stops cleanly, and serves again with no operator."""
+    harness = fault.harness
+    group = fault.generator.choice(_list_dispensable_groups(fault))
+    lost, restarted = fault.generator.sample(_list_replicas(fault, group), 2)
+    harness.log_event(f"{restarted.name} restarts without {lost.name}")
+    async with fault.lock_all_replicas():
+        with lost.keep_stopped():
+            await fault.require_progress()
+            with harness.record_outage(_list_farm_ids(fault, group)):
+                await restarted.stop_cleanly()
+                restarted.start()
+                await _wait_for_update(fault, group)
+                await fault.require_progress()
 
 
 async def cut_leader_from_group(fault: Fault) -> None:
@@ -141,4 +168,11 @@ async def _wait_for_update(fault: Fault, group: Group) -> list[str]:
     return farm_ids
 
 
-FAULT_KINDS = (lose_zone, lose_group, leave_group_with_old_disk, cut_leader_from_group, restore_voters)
+FAULT_KINDS = (
+    lose_zone,
+    lose_group,
+    leave_group_with_old_disk,
+    restart_beside_lost_peer,
+    cut_leader_from_group,
+    restore_voters,
+)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from joulefed.config import get_seed_fields
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.membership import Membership, Move
+from joulefed.storage.blobs import list_stored_partitions
 from tests.faults.harness import describe_partitions, retry_until_available
 from tests.faults.injection.network import MAX_PARTITION_COUNT, Flow, Rule
 from tests.faults.injection.replica import Replica
@@ -25,6 +26,10 @@ Interruption = Callable[[Fault, Move, list[Replica | None]], Awaitable[None]]
 
 async def _crash_or_stall(fault: Fault, move: Move, replicas: list[Replica | None]) -> None:
     await members.interrupt_change(fault, "copying" if move.is_copying else "preparing", *replicas)
+
+
+async def _skip_interruption(fault: Fault, move: Move, replicas: list[Replica | None]) -> None:
+    pass
 
 
 async def add_group(fault: Fault, interrupt: Interruption = _crash_or_stall) -> None:
@@ -48,6 +53,21 @@ async def replace_replica_of_group(fault: Fault) -> None:
         harness.log_event(f"{name} is dead")
         harness.replicas.pop(name).kill()
     await _replace_replica(fault, name, _crash_or_stall)
+
+
+async def add_group_without_source(fault: Fault) -> None:
+    """The target is paused or dead until the move has ended, and then deletes the partitions that left."""
+    harness, replica = fault.harness, fault.target
+    del harness.replicas[replica.name]
+    is_paused = fault.generator.random() < 0.5
+    with replica.keep_paused() if is_paused else replica.keep_stopped():
+        await add_group(fault, _skip_interruption)
+    harness.replicas[replica.name] = replica
+    await harness.wait_until_ready(replica.name)
+    partitions = set(harness.operator.membership.list_partitions(replica.name))
+    while list_stored_partitions(replica.disk.directory) - partitions:
+        await asyncio.sleep(_POLL_INTERVAL_S)
+    await harness.scan_disks()
 
 
 async def split_and_drain_group(fault: Fault) -> None:
@@ -213,6 +233,7 @@ FAULT_KINDS = (
     add_group,
     drain_group,
     replace_replica_of_group,
+    add_group_without_source,
     split_and_drain_group,
     lose_zone_during_move,
     damage_disk_during_move,
