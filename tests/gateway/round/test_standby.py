@@ -167,6 +167,17 @@ def renew_hold(driver, now_s, hold_s):
     driver.exchange_report(now_s, now_s, terms=TERMS, hold_s=hold_s, batch_gap_s=3.0)
 
 
+def test_shorter_hold_brings_the_batch_after_an_early_one_forward():
+    driver = start_large_batches("ab")
+    renew_hold(driver, 11.0, hold_s=180.0)
+    driver.core.record_update(5, 0, "a", BLOCKS)
+    assert len(list(driver.core.take_update_groups(12.0))) == 1
+    driver.core.record_update(5, 0, "b", BLOCKS)
+    driver.core.record_lost_job(5, "c", 20.0)
+    renew_hold(driver, 30.0, hold_s=10.0)
+    assert driver.core.get_seal_time([]) == 43.0
+
+
 def test_job_that_fails_silently_does_not_extend_later_holds():
     driver = start_large_batches("ab")
     driver.core.record_update(5, 0, "a", BLOCKS)

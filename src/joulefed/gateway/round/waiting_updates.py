@@ -32,12 +32,15 @@ class BatchSchedule:
         self.gap_s = 0.0  # Positive if batches are large; see `Decisions.batch_gap_s`.
         self._job_cpu_s = job_cpu_s
         self._finish_times_s: dict[str, float] = {}  # Predicted, of the jobs that have no result yet.
+        self._sent_at_s = -math.inf  # Of the last batch.
         self._not_before_s = -math.inf
 
     def record_hold(self, now_s: float, hold_s: float) -> None:
         """A reply states 0 for a hold that has ended. That must not restart the wait for late jobs."""
         if hold_s or not -math.inf < self.hold_until_s <= now_s:
             self.hold_until_s = now_s + hold_s
+        # After a batch that left before its hold, a shorter hold must bring the next one forward too.
+        self._not_before_s = min(self._not_before_s, max(self._sent_at_s, self.hold_until_s) + self.gap_s)
 
     def record_job(self, sensor_id: str, finish_at_s: float) -> None:
         self._finish_times_s[sensor_id] = finish_at_s
@@ -47,6 +50,7 @@ class BatchSchedule:
 
     def record_batch(self, now_s: float, close_at_s: float) -> None:
         """The next batch leaves in time for `close_at_s`, whatever the gap."""
+        self._sent_at_s = now_s
         if self.gap_s:
             self._not_before_s = min(max(now_s, self.hold_until_s) + self.gap_s, (now_s + close_at_s) / 2)
 
