@@ -10,7 +10,7 @@ It must now start and stop models while it runs, and none may harm another, the 
 | What is per model? | `ModelRunner`: trainer, labels, versions, job queue, clipping and validation. `default` is one of them | An outbox and a sealer per model: the batch schedule, the memory limit and the noise budget are the gateway's, so they would have needed a second layer to share those |
 | Which code may the cluster name? | The configured trainer, or `MODULE:FACTORY` with a module in `trainer_directory`. Copying a file is the farm's consent, and needs no restart. The daemon does not import it | A list in `gateway.toml`: each model would need an edit and a restart. Any importable name: `os:abort` is one. The built-in trainer on every farm: it gets no noise, so the operator could bypass a custom model's |
 | Which model is an upload for? | That of the offer or the decision. If a sibling or an earlier run handled the job, the gateway accepts the upload and asks in its next report | Refusing until it knows: the sensor would pay for a second upload. A field in the sensor's request: old firmware has none |
-| How does a hanging trainer leave the cores? | One semaphore for all models, which a job gives up when it is overdue. Each trainer has its own threads. Three failures in a row suspend the model for 2 rounds, doubling | The single queue: 12 stuck jobs would stop every model until the deadline |
+| How does a hanging trainer leave the cores? | One queue for all models. A waiting job disregards a running one that is overdue by its own usual time. Each trainer has its own threads. Three failures in a row suspend the model for 2 rounds, doubling | The single queue: 12 stuck jobs would stop every model until the deadline. A semaphore that a job gave up by its own model's time: a model with long jobs held every core. Giving it up after `job_cpu_s`: equally slow models would overload the cores, and inflate their measured times |
 | How are kinds of label kept apart? | A column, and a key derived from the farm's. The first import fixes the kind's range | The range of each trainer: a range above the values rounds every label down, which shows the flips that another model's labels share. A file per kind: the rules for renamed plots need the sensors in the same transaction |
 | How is a candidate compared? | The gateway scores both models on the labels that both cover | Their separate validations: the built-in model has none, and another `history_s` covers other labels |
 | What does a farm see during a promotion? | The model that it showed last, until the successor has a forecast there. That choice is stored before it is shown | No forecast, the first version: a farm without the trainer lost its forecast for good |

@@ -58,9 +58,29 @@ Each figure is that of the one change.
 - **After an outage, the round closed on the first model** while the other sensors were still retrying. They now count as possible.
 - **A model that was one update short cost 10 s.** On a twentieth of `platform`, margins of 3.5 instead of 2.5 deviations took the p99 publication from 28.7 to 24.1 s in 45 rounds, for 1.4% more jobs.
 
+## Trials on one farm, and small quorums
+
+Three limits were known, and testing them with two partitions showed two more. The fleet has four farms of 100 sensors, and only one, with 60 slots, runs the trials. Figures are the trials' versions in 9 rounds, one seed.
+
+| change | three quorums of 15: at most 27 | three of 22: at most 18 | five of 25: at most 18 |
+| --- | --- | --- | --- |
+| before, with one partition | 27 | 17 | 15 |
+| before, with two | 16 | 3 | 7 |
+| a shorter hold also brings the next batch forward | 25 | 3 | 8 |
+| the simulator counts only `default`'s slices towards an early batch, as a gateway does | 24 | 3 | 7 |
+| the slots bound an added model's jobs while sensors are unknown, and a partition that has all of a trial's farms plans all of its jobs | 25 | 17 | 9 |
+
+- **A stale hold.** A batch that left early, because of `default`'s slices, fixed the time of the next one at the hold of that moment. The planner then shortened the hold from 189 to 102 s, waited for updates that the gateway kept, and gave up all three models.
+- **Every model counted as reachable** until the wake window had ended. By then the offers had split the slots evenly. The first version of the bound made every unallocated sensor draw the added model, because the draw divided by the possible jobs, which were finite only for that one.
+- **Sets of three or more** are now tested from the counts of pairs: a model adds no more jobs to a set than to one member. The first guess was that this caused the table's losses, and it changed none of them: the count of all offloading models together already covered that case.
+  It matters behind a model that has the whole fleet, where three trials of 25 got 15 versions instead of 12 with one partition.
+- **Under `batch`,** 30% more jobs is one job for a quorum of 3. Each model now gets a margin of 2.5 deviations. With three quorums of 3 or of 10, 9 of 96 rounds had waited for the floor, most for 380 s, and now none did, for 8% more jobs. Quorums of 25 are unchanged: 2 of 48.
+- **A small trial lost its first round** in a fleet with cohorts, because the owners call its farms only in a round that trains it. A gateway now joins the round after it starts a trial of at most `min_cohort_size` farms. A round that is announced before the trainer has loaded is still lost.
+
+`hulda_four_models` (12 periods) and a twentieth of `platform_four_models` (24) gave the same figures before and after the first four.
+
 ## Open
 
 - Priority is applied within a round only.
-- Only single models, pairs and the leading models together are tested for supply, so three that need the same few farms can all miss their quorums.
-- Under `batch`, a model that loses more than its margin waits for the floor, which with several small quorums happens in many rounds: about 380 s.
+- Two quorums that need over 80% of one farm's slots often lose one of them with two partitions, since the first plan has no counts of the peers.
 - A gateway of a split farm sends about two batches per model and round, and over four near its capacity.

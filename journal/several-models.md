@@ -68,8 +68,21 @@ No check noticed that a split copied a partition's counts by model into each new
 
 The history cannot express a model that a restore loses, so schedules with a restore keep two fixed models. Losing a model and adding it again was tried once, with two real gateways: its forecast number rose, and the audit passed.
 
+## What an independent check changed
+
+A model that had written none of the code ran four real gateways, one of them of 0.4.0, with sensors of 0.4.0, through every command, 16 models and a restore.
+
+| finding | change |
+| --- | --- |
+| A promoted model kept its trial's quorum, so a fleet's forecast could rest on two updates a round | The quorum scales with the farms. The predecessor's quorum and a quarter of the slots bound it, because the trial's farms may be the largest and an added model only offloads. `min_quorum` could not serve as the safety net: its forecast counts local jobs |
+| An untrained candidate could replace a good forecast, and a new model's 50% went to MQTT, the metrics and the history | `promote` refuses it, and those outputs omit version 0 of an added model |
+| After `default` was retired, `model rollback`, `pin` and `settings quorum=` changed it and reported success. `model predict` used its stale files | They are refused. Redirecting them to the serving model was rejected: a scheduled `model prune` would have deleted another model's versions |
+| Retiring the middle one of three successive models left the last without a predecessor | The search follows the chain |
+| A comparison on three farms stated an error of 0, since winsorizing made the values equal | Three farms use the raw values. Doing so always let one farm raise the error from under 0.02 to 0.79 |
+| `fleet export` omitted the added models, and the dashboard showed one validation loss | Both cover all |
+
+The loss on new observations stays `default`'s alone. A gateway that adds noise does not send it, and that is the default for every added model.
+
 ## Not done
 
-- Trainers do not travel through the cluster. A specification names an importable trainer, and can gain a package digest as a further field.
-- A promotion keeps the trial's quorum. Raising it silently could make it unreachable, because an added model has only the gateways' slots.
-- The round waits for a slow model that can still reach its quorum, which delays the others' versions.
+- The round waits for a slow model that can still reach its quorum, which delays the others' versions. On real processes, a trainer that hung in every job delayed the others from 1 s to 4 to 7 s of a deadline of 10 s, in 14 of 53 rounds, and cost them no version.

@@ -191,8 +191,14 @@ async def check_models(page, client, monkeypatch, screenshot_path):
     outcomes = (outcome, replace(outcome, model_id=1, name="network", version=3, validation=score))
     monkeypatch.setattr(client, "list_rounds", AsyncMock(return_value=[replace(newest, models=outcomes)]))
     await expect(page.locator("#history")).to_contain_text("default: version 1; network: version 3")
-    await page.get_by_role("button", name="network").click()
+    await expect(page.locator("#fleet-loss-model")).to_contain_text("of default")
+    await client.promote_model("network")
+    await expect(page.locator("#validation-model")).to_contain_text("of network")
     await expect(page.locator("#validation")).to_contain_text("0.4000")
+    await page.get_by_role("button", name="default").click()
+    await expect(page.locator("#validation-model")).to_contain_text("of default")
+    await client.retire_model("default")
+    await expect(page.locator("#fleet-loss")).to_be_hidden()
     await page.screenshot(path=screenshot_path, full_page=True)
 
 

@@ -21,7 +21,16 @@ from joulefed.learning.labels import LabelKey, randomize_labels
 from joulefed.learning.noise import MAX_BALANCE, SPENT_FRACTION
 from joulefed.learning.series import Observations
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.messages import CheckIns, Declare, FetchModel, ModelBlocks, ModelStep, StepRequest
+from joulefed.protocol.cohorts import compute_farm_position
+from joulefed.protocol.messages import (
+    CheckIns,
+    Cohort,
+    Declare,
+    FetchModel,
+    ModelBlocks,
+    ModelStep,
+    StepRequest,
+)
 from joulefed.protocol.models import ModelFault, get_model_bit
 from joulefed.protocol.outcomes import DecisionReason, LabelPolicy, Mode, RoundPhase
 from joulefed.protocol.sensor_messages import (
@@ -284,6 +293,21 @@ async def test_farm_outside_a_trial_fetches_and_declares_nothing(farm, set_model
     await wait_until_trainable(farm, 3)
     assert find_declaration(farm, 1) is None
     assert {item.model_id for item in farm.coordinator.list_requests(FetchModel)} == {0, 3}
+
+
+@pytest.mark.parametrize("is_small_trial", [False, True])
+async def test_gateway_of_a_small_trial_takes_part_in_its_first_round(farm, set_models, is_small_trial):
+    gateway = await farm.start_gateway()
+    core = gateway._service.rounds.core
+    await wait_until(lambda: core.view.status.round_id == 1)
+    set_models(replace(HUMIDITY, is_small_trial=is_small_trial))
+    await wait_until_trainable(farm, 1)
+    cohort = Cohort(
+        start=(compute_farm_position("farm") + 0.5) % 1, fraction=0.1, first_join_lead_s=2, last_join_lead_s=1
+    )
+    farm.coordinator.update_status(round_id=2, cohort=cohort)
+    await wait_until(lambda: core.view.status.round_id == 2)
+    assert core.is_taking_part(gateway._service.clock.get_time()) is is_small_trial
 
 
 async def test_batches_of_all_models_spend_one_budget(farm, set_models):

@@ -181,6 +181,7 @@ def test_farms_of_a_small_trial_are_called_into_every_round():
     results = [simulation.run_round() for _ in range(5)]
     assert simulation.newest_round.entry.cohort.fraction < 0.4
     assert all(all(result.model_outcomes.values()) and result.publish_delay_s < 40 for result in results[1:])
+    assert all(results[0].model_outcomes.values())
     jobs = np.concatenate([result.jobs for result in results])
     assert (world.model_bits[jobs["gateway"]] >> jobs["model"] & 1).all()
 

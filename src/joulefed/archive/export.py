@@ -32,7 +32,8 @@ from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.types import Floats, Indexes
 from joulefed.protocol.messages import SensorProfile
-from joulefed.protocol.operator import ArchivedRound
+from joulefed.protocol.models import DEFAULT_MODEL_ID, ModelRole
+from joulefed.protocol.operator import ArchivedRound, ClusterStatus
 from joulefed.protocol.sensor_energy import DAY_S
 from joulefed.runtime.output_files import stage_output_file
 
@@ -86,6 +87,7 @@ async def export_fleet(client: OperatorClient, directory: Path) -> FleetExport:
         estimate_cost_scale(samples),
         Counter[str](),
     )
+    _add_models(scenario, await client.get_status(include_replicas=False), sum(_count_sensors(loaded)))
     with translate_errors(OSError, directory):
         directory.mkdir(parents=True, exist_ok=True)
     with ExitStack() as stack:
@@ -277,7 +279,7 @@ def _list_gateways(partition: Partition, revoked_serials: Container[str] = ()) -
     }
 
 
-def _build_scenario(loaded: LoadedRound, samples: list[RoundSample]) -> dict[str, dict[str, object]]:
+def _build_scenario(loaded: LoadedRound, samples: list[RoundSample]) -> dict[str, Any]:
     """Return the round settings, and what the planners have learned about the fleet as a whole."""
     archived, settings, sensor_count = loaded.archived, loaded.archived.settings, sum(_count_sensors(loaded))
     behaviour = np.mean([sample.behaviour for sample in samples], axis=0)
@@ -303,6 +305,28 @@ def _build_scenario(loaded: LoadedRound, samples: list[RoundSample]) -> dict[str
         },
         "model": {"parameter_count": archived.model.parameter_count, "block_size": archived.model.block_size},
     }
+
+
+def _add_models(scenario: dict[str, Any], status: ClusterStatus, sensor_count: int) -> None:
+    """A scenario always has `default`, so a retired one gets the lowest quorum."""
+    for model in status.list_models():
+        is_retired = model.role is ModelRole.RETIRED
+        if model.model_id == DEFAULT_MODEL_ID:
+            scenario["round"] |= {"quorum": 1, "min_quorum": 1} if is_retired else {}
+        elif not is_retired:
+            table = {
+                "name": model.name,
+                "quorum": min(model.settings.quorum, sensor_count),
+                "min_quorum": min(model.settings.lowest_quorum, sensor_count),
+                "priority": model.settings.priority,
+                "training_period_s": model.settings.training_period_s,
+                "parameter_count": model.specification.parameter_count,
+            }
+            if model.trial:
+                total_count = max(status.gateway_count, 1)
+                table["farm_fraction"] = model.trial.estimate_farm_count(total_count) / total_count
+            tables = scenario.setdefault("added_model", [])
+            tables.append({key: value for key, value in table.items() if value is not None})
 
 
 def _list_behaviour(partition: Partition) -> list[float]:

@@ -1,14 +1,17 @@
 """Options and texts that the commands about models share."""
 
+import re
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, Any
 
 import typer
 
+from joulefed.cli.connection import call_cluster
+from joulefed.cli.output import print_notes
 from joulefed.config import convert_fields
-from joulefed.errors import InputError
-from joulefed.protocol.models import ModelRole, Trial
+from joulefed.errors import InputError, UnavailableError
+from joulefed.protocol.models import DEFAULT_MODEL_NAME, MODEL_NAME_PATTERN, ModelRole, Trial
 from joulefed.protocol.operator import ClusterStatus, ModelStatus
 from joulefed.protocol.packages import SHORT_DIGEST_LENGTH
 from joulefed.protocol.tensors import TensorKind
@@ -52,6 +55,45 @@ def build_model_fields(
         "tensor_kinds": dict(map(_parse_tensor_kind, tensor_kinds)) if tensor_kinds else None,
     }
     return {name: value for name, value in fields.items() if value is not None}
+
+
+def check_identifier(description: str, text: str) -> None:
+    if not re.match(MODEL_NAME_PATTERN, text):
+        raise InputError(
+            f"{description} {text!r} must be a lowercase letter, and up to 31 further ones, digits, - or _"
+        )
+
+
+def fetch_model_status(config_path: Path, name: str) -> ModelStatus:
+    status = call_cluster(config_path, lambda client: client.get_status(include_replicas=False))
+    for model in status.list_models():
+        if model.name == name:
+            return model
+    raise InputError(f"no model has name={name!r}: `joulefed model list` lists them")
+
+
+def check_default_model(config_path: Path, name: str, *, may_be_retired: bool = False) -> None:
+    """A command without --name concerns `default`, even if another model has replaced it."""
+    if name != DEFAULT_MODEL_NAME:
+        return
+    status = call_cluster(config_path, lambda client: client.get_status(include_replicas=False))
+    role = status.get_model(name).role
+    if role is ModelRole.RETIRED and not may_be_retired:
+        raise InputError(f"{describe_role(status, name)} Choose a model with --name")
+    if role is not ModelRole.SERVING:
+        print_notes([f"this concerns {name!r}, and --name chooses another. {describe_role(status, name)}"])
+
+
+def warn_of_unknown_farms(config_path: Path, farm_ids: Sequence[str] | None) -> None:
+    """A trial may name a farm that joins later, so a misspelled one is no error."""
+    if not farm_ids:
+        return
+    try:
+        fleet = call_cluster(config_path, lambda client: client.get_fleet())
+    except UnavailableError:
+        return
+    unknown_ids = sorted(set(farm_ids) - {farm.farm_id for farm in fleet.farms})
+    print_notes(f"no gateway of farm {farm_id!r} has connected" for farm_id in unknown_ids)
 
 
 def parse_trial(farm_ids: Sequence[str] | None, fraction: float | None) -> Trial | None:

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from joulefed.cli.connection import call_cluster
-from joulefed.cli.signing import fetch_model_status
+from joulefed.cli.model_options import check_default_model, fetch_model_status
 from joulefed.client.versions import CachedModel
 from joulefed.config import ConfigKind, load_config
 from joulefed.errors import InputError
@@ -54,6 +54,8 @@ def load_model_source(
     if config_path and load_config(config_path, ConfigKind).gateway_id is not None:
         gateway = load_config(config_path, GatewayConfig)
         gateway_model = gateway.default_model
+        if name == DEFAULT_MODEL_NAME and model_path is None and load_catalog(gateway).models:
+            _find_catalog_entry(gateway, name)  # The files of a retired one remain.
         if name != DEFAULT_MODEL_NAME:
             entry = _find_catalog_entry(gateway, name)
             gateway_model = gateway.describe_model(entry)
@@ -61,6 +63,7 @@ def load_model_source(
         settings = gateway_model.settings
     elif config_path:
         status = fetch_model_status(config_path, name)
+        check_default_model(config_path, name, may_be_retired=True)
         settings = status.specification
         if status.package is not None:
             load_trainer = partial(_fetch_trainer, config_path, status)
@@ -87,7 +90,9 @@ def load_model_source(
 def _find_catalog_entry(gateway: GatewayConfig, name: str) -> CatalogEntry:
     entries = {entry.name: entry for entry in load_catalog(gateway).models}
     if name not in entries:
-        raise InputError(f"the gateway has no model with name={name!r}, only {', '.join(entries)}")
+        raise InputError(
+            f"the gateway has no model with name={name!r}, only {', '.join(entries)}: pass --name"
+        )
     return entries[name]
 
 

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from joulefed.cli.connection import call_cluster, load_client_config
+from joulefed.cli.model_options import fetch_model_status
 from joulefed.errors import InputError
 from joulefed.protocol.models import ModelRole
 from joulefed.protocol.operator import ClusterStatus, ModelStatus
@@ -35,14 +36,6 @@ def load_signer(config_path: Path, cluster_directory: Path | None) -> "Authority
         )
     authority.read_issued_serial(load_client_config(config_path).tls.certificate)
     return authority
-
-
-def fetch_model_status(config_path: Path, name: str) -> ModelStatus:
-    status = call_cluster(config_path, lambda client: client.get_status(include_replicas=False))
-    for model in status.list_models():
-        if model.name == name:
-            return model
-    raise InputError(f"no model has name={name!r}: `joulefed model list` lists them")
 
 
 def sign_again(

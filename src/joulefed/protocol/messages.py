@@ -509,7 +509,7 @@ class FetchCatalog(Message, frozen=True):
 
 
 class CatalogEntry(msgspec.Struct, frozen=True, kw_only=True):
-    """An unretired model. Only the last three fields ever change."""
+    """An unretired model. Only the last four fields ever change."""
 
     model_id: ModelId
     name: ModelName
@@ -522,6 +522,9 @@ class CatalogEntry(msgspec.Struct, frozen=True, kw_only=True):
     # Set while it serves the forecast of its kind. Each promotion, demotion and restore gives a higher one.
     promotion_number: int | None = None
     package: SignedPackage | None = None  # Without one, the farm installs the trainer.
+    is_small_trial: bool = (
+        False  # A gateway that starts it takes part in the next round, whatever its cohort.
+    )
 
 
 class Catalog(Message, frozen=True):

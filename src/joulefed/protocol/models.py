@@ -56,6 +56,14 @@ class Trial(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if not self.farm_ids and not self.fraction:
             raise ValueError("a trial needs farm_ids or a positive fraction")
 
+    def estimate_farm_count(self, total_count: int) -> float:
+        """Return how many of `total_count` farms take part."""
+        return min(len(self.farm_ids) + self.fraction * total_count, total_count)
+
+    def is_small(self, total_count: int, min_cohort_size: int) -> bool:
+        """Return whether all of its farms can join a round at no more than the smallest cohort's cost."""
+        return self.estimate_farm_count(total_count) <= min_cohort_size
+
     def includes_farm(self, farm_id: str) -> bool:
         return farm_id in self.farm_ids or _compute_trial_position(farm_id) < self.fraction
 

@@ -28,6 +28,7 @@ from joulefed.protocol.models import Comparison, ModelFault
 from joulefed.protocol.operator import NewModel, Parameters
 from joulefed.protocol.outcomes import LabelPolicy, RefusalReason, RoundPhase
 from joulefed.protocol.settings import MAX_PARAMETER_COUNT, ModelSettings
+from joulefed.simulation.world.scenario_files import load_scenario
 from tests.support.in_process_cli import run_in_process
 from tests.support.live_cluster import create_cluster, declare_gateway, wait_for_phase
 from tests.support.messages import build_check_ins
@@ -112,6 +113,8 @@ async def farm(tmp_path):
 
 async def test_models_publish_in_one_round_and_one_replaces_the_default(farm, tmp_path):
     assert "candidate on farms: 'farm'" in await farm.add_model("new", "--farm", "farm")
+    with pytest.raises(InputError, match="no round has trained model 'new'"):
+        await farm.run_command("model", "promote", "new")
     assert "new (no: undeclared)" in await farm.run_command("fleet", "gateways")
     await farm.declare_models(replace(READY, fault=ModelFault.MISSING_CHANNEL))
     assert "default, new (no: missing_channel)" in await farm.run_command("fleet", "gateways")
@@ -128,6 +131,10 @@ async def test_models_publish_in_one_round_and_one_replaces_the_default(farm, tm
     await farm.declare_models(READY)
     await farm.run_command("model", "retire", "default")
     assert list((await farm.fetch_terms()).get_models()) == [1]
+    for words in (("model", "rollback", 0), ("model", "pin", 0), ("settings", "quorum=3")):
+        with pytest.raises(InputError, match=r"'default' is retired\. Model 'new' serves .* --name"):
+            await farm.run_command(*words)
+    await farm.run_command("settings", "reserve_j=1")
     assert await farm.publish_round(1) == {"default": 2, "new": 2}
     assert "new: serving, version 2, 2 of 2 updates" in await farm.run_command("status")
     summaries = (await farm.run_command("rounds", "--name", "new", "--json"))["rounds"]
@@ -136,6 +143,10 @@ async def test_models_publish_in_one_round_and_one_replaces_the_default(farm, tm
         ("published", 1),
         ("abandoned", 0),
     ]
+    await farm.run_command("fleet", "export", tmp_path / "fleet")
+    scenario = load_scenario(str(tmp_path / "fleet/scenario.toml"))
+    assert [(model.name, model.quorum) for model in scenario.added_model] == [("new", 2)]
+    assert scenario.round.quorum == 1
     assert (await farm.run_command("rounds")).count(" new ") == 3
     assert "Model 'new': abandoned (too_few_eligible)" in await farm.run_command("rounds", "--round", 1)
     metrics = (await farm.operator.call_endpoint(endpoints.METRICS, Parameters())).decode()
@@ -216,9 +227,10 @@ async def test_backup_keeps_pruned_versions_and_a_restore_renumbers_every_model(
 
 async def test_bad_models_are_refused_and_the_largest_is_accepted(farm):
     for words, message in (
-        (("Frost",), "name"),
+        (("Frost",), "the name 'Frost' must be a lowercase letter"),
+        (("frost", "quorum=3"), "only with --quorum"),
         (("default",), "never reused"),
-        (("frost", "--label-kind", "../x"), "label_kind"),
+        (("frost", "--label-kind", "../x"), "--label-kind"),
         (("frost", "--fraction", 0), "positive fraction"),
         (("frost", "deadline_s=5"), "not a setting of one model"),
         (("frost", "min_quorum=3"), "exceeds"),

@@ -15,6 +15,7 @@ from joulefed.coordinator.state.model_terms import build_model_terms
 from joulefed.coordinator.state.validation import compare_models
 from joulefed.errors import InputError
 from joulefed.planner.models import order_models
+from joulefed.planner.types import PartitionForecast
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.messages import RoundChanged
 from joulefed.protocol.models import MAX_MODEL_COUNT, Comparison, Trial, get_model_index
@@ -49,7 +50,7 @@ def run_command(log, command, *arguments):
 
 
 def get_promotion_numbers(log):
-    entries = build_catalog(log.control, "farm").models
+    entries = build_catalog(log.view, "farm").models
     return {entry.name: entry.promotion_number for entry in entries if entry.promotion_number is not None}
 
 
@@ -64,12 +65,12 @@ def test_each_step_of_a_replacement_can_be_undone_and_raises_the_promotion_numbe
     log = MemoryLog()
     add_model(log, "new", Trial(frozenset({"a"})))
     numbers = [get_promotion_numbers(log)["default"]]
-    assert [item.is_selected for item in build_catalog(log.control, "b").models] == [True, False]
+    assert [item.is_selected for item in build_catalog(log.view, "b").models] == [True, False]
     assert run_command(log, model_commands.promote_model, "new") == {"default": "candidate", "new": "serving"}
-    assert [item.is_selected for item in build_catalog(log.control, "b").models] == [True, True]
+    assert [item.is_selected for item in build_catalog(log.view, "b").models] == [True, True]
     numbers.append(get_promotion_numbers(log)["new"])
     assert run_command(log, model_commands.demote_model, "new") == {"default": "serving", "new": "candidate"}
-    assert [item.is_selected for item in build_catalog(log.control, "b").models] == [True, False]
+    assert [item.is_selected for item in build_catalog(log.view, "b").models] == [True, False]
     numbers.append(get_promotion_numbers(log)["default"])
     run_command(log, model_commands.promote_model, "new")
     numbers.append(get_promotion_numbers(log)["new"])
@@ -86,6 +87,54 @@ def test_each_step_of_a_replacement_can_be_undone_and_raises_the_promotion_numbe
     assert run_command(log, model_commands.retire_model, "new") == {"default": "serving", "new": "retired"}
     numbers.append(get_promotion_numbers(log)["default"])
     assert numbers == sorted(set(numbers))
+
+
+def test_predecessor_of_a_retired_predecessor_serves_again():
+    log = MemoryLog()
+    for name in ("second", "third"):
+        add_model(log, name)
+        run_command(log, model_commands.promote_model, name)
+    run_command(log, model_commands.retire_model, "second")
+    assert run_command(log, model_commands.demote_model, "third")["default"] == "serving"
+    for name in ("third", "default"):  # Each is then the other's predecessor.
+        run_command(log, model_commands.promote_model, name)
+    run_command(log, model_commands.retire_model, "third")
+    with pytest.raises(InputError, match="no unretired model served before 'default'"):
+        run_command(log, model_commands.demote_model, "default")
+
+
+@pytest.mark.parametrize(
+    ("trial", "label_kind", "supply_count", "expected"),
+    [
+        (Trial(fraction=0.1), "default", 6000, 200),
+        (Trial(frozenset({"a"})), "default", 6000, 1000),
+        (Trial(frozenset({"a"})), "frost", 6000, 1500),
+        (Trial(frozenset({"a"})), "default", 40, 20),
+        (None, "default", 6000, 20),
+    ],
+)
+def test_promotion_scales_the_quorum_of_a_trial_until_it_is_undone(trial, label_kind, supply_count, expected):
+    log = MemoryLog(quorum=1000)
+    add_model(log, "new", trial, label_kind, quorum=20)
+    head = replace(log.view.heads[0], forecast=PartitionForecast(farm_count=100, supply_count=supply_count))
+    log.control = model_commands.promote_model(replace(log.view, heads=(head,)), "new")
+    assert log.control.models[1].settings.quorum == expected
+    log.control = model_commands.change_settings(log.control, "new", {"min_quorum": expected}, None)
+    run_command(
+        log, model_commands.retire_model if label_kind == "frost" else model_commands.demote_model, "new"
+    )
+    settings = log.control.models[1].settings
+    assert (settings.quorum, settings.min_quorum) == (20, 20)
+
+
+@pytest.mark.parametrize(
+    ("trial", "expected"), [(Trial(frozenset({"a"})), True), (Trial(fraction=0.5), False), (None, False)]
+)
+def test_catalog_marks_a_trial_whose_farms_may_all_join_a_round(trial, expected):
+    log = MemoryLog()
+    add_model(log, "new", trial)
+    view = replace(log.view, heads=(replace(log.view.heads[0], gateway_count=40000),))
+    assert build_catalog(view, "a").models[1].is_small_trial is expected
 
 
 def test_names_and_ids_are_never_reused_and_unretired_models_have_distinct_indexes():
@@ -223,3 +272,4 @@ def test_one_farm_cannot_reverse_a_comparison():
     comparison = compare_models([*honest, [Comparison(4, 0, 9, 2048, 4.6, 0.0)]], "new", "default")
     assert -0.2 <= comparison.loss_change <= -0.12
     assert comparison.farm_count == 10 and comparison.standard_error < 0.02
+    assert compare_models(honest[:3], "new", "default").standard_error == pytest.approx(0.01 / 3**0.5)

@@ -16,8 +16,11 @@ from paho.mqtt import publish
 from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
 
+from joulefed.cli.model_source import load_model_source
+from joulefed.config import save_config
 from joulefed.coordinator.log.restoration import MIN_SKIPPED_COUNT, advance_number
 from joulefed.deployment.ports import reserve_ports
+from joulefed.errors import InputError
 from joulefed.gateway.config import ForecastMqttSettings
 from joulefed.gateway.forecast import forecaster, publisher, recorder
 from joulefed.gateway.forecast.forecaster import FarmForecaster
@@ -188,6 +191,25 @@ async def test_history_has_each_risk_and_metrics_only_on_request(gateway, has_me
     assert (row["risk"], row["model_version"]) == (0.25, VERSIONS_PER_PROMOTION + 256)
     assert ('plot_risk{label_kind="frost",plot_id="plot"} 0.25' in metrics) == has_metrics
     assert ("plot_risk" in metrics) == has_metrics
+
+
+async def test_untrained_model_has_no_risk_in_the_history_or_the_metrics(farm, gateway, set_models):
+    set_models(FROST, create_entry(3, "hail", label_kind="hail", promotion_number=2))
+    await wait_for_models(gateway, 3)
+    async with serve_forecast(gateway, forecast_metrics=True) as fetch_text:
+        assert "No round has trained" in await fetch_text("/")
+        for path in ("/history.json", "/metrics"):
+            text = await fetch_text(path)
+            assert re.findall(r'label_kind"?[:=]"(frost|hail)', text) == ["frost"]
+
+
+async def test_predict_refuses_the_files_of_a_retired_default_model(farm, gateway, set_models, tmp_path):
+    set_models(FROST, has_default=False)
+    await wait_for_catalog(farm, gateway)
+    path = tmp_path / "gateway.toml"
+    save_config(path, gateway._config)
+    with pytest.raises(InputError, match="no model with name='default', only frost: pass --name"):
+        load_model_source(path, None, None)
 
 
 def test_history_keeps_an_hour_s_first_value_expires_and_survives_damage(tmp_path):

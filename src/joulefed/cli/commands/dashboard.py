@@ -22,6 +22,7 @@ from joulefed.errors import InputError, JoulefedError
 from joulefed.gateway.forecast.prediction import Predictor
 from joulefed.learning.blocks import Values
 from joulefed.protocol.membership import MAX_PORT
+from joulefed.protocol.models import DEFAULT_MODEL_NAME
 
 LossFunction = Callable[[Values], float]
 
@@ -41,24 +42,39 @@ def run_command(
     ] = None,
     mappings: ColumnOption = None,
     time_zone: TimeZoneOption = None,
+    name: Annotated[
+        str, typer.Option(metavar="MODEL", help="The model whose held-out loss to plot.")
+    ] = DEFAULT_MODEL_NAME,
 ) -> None:
     """Serve a read-only live view of the cluster on localhost."""
     compute_loss = None
     if readings and observations:
         compute_loss = _create_loss_function(
-            gateway_config or config, readings, observations, mappings or (), time_zone
+            gateway_config or config, name, readings, observations, mappings or (), time_zone
         )
-    elif readings or observations or gateway_config or mappings or time_zone:
+    elif readings or observations or gateway_config or mappings or time_zone or name != DEFAULT_MODEL_NAME:
         raise InputError("the held-out loss requires both --readings and --observations")
-    run_until_signal(_serve_forever(config, port, compute_loss))
+    run_until_signal(_serve_forever(config, port, name, compute_loss))
 
 
 def _create_loss_function(
-    config: Path, readings: Path, observations: Path, mappings: Sequence[str], time_zone: tzinfo | None
+    config: Path,
+    name: str,
+    readings: Path,
+    observations: Path,
+    mappings: Sequence[str],
+    time_zone: tzinfo | None,
 ) -> LossFunction:
-    source = load_model_source(config, None, None)
+    source = load_model_source(config, None, None, name)
     predictor = Predictor(
-        source.settings, source.model, source.sensors, readings, mappings, source.farm_id, time_zone
+        source.settings,
+        source.model,
+        source.sensors,
+        readings,
+        mappings,
+        source.farm_id,
+        time_zone,
+        source.trainer,
     )
     label_file = predictor.load_labels(observations, source.farm_id)
     predictor.compute_score(label_file)  # Refuses files without a common plot and time.
@@ -70,7 +86,7 @@ def _create_loss_function(
     return compute_loss
 
 
-async def _serve_forever(config_path: Path, port: int, compute_loss: LossFunction | None) -> None:
+async def _serve_forever(config_path: Path, port: int, name: str, compute_loss: LossFunction | None) -> None:
     config = load_client_config(config_path)
     losses: dict[int, float] = {}
     async with (
@@ -81,4 +97,4 @@ async def _serve_forever(config_path: Path, port: int, compute_loss: LossFunctio
         with suppress(JoulefedError, PermissionError):  # The page shows an outage and a pending restore.
             if (await client.get_status(include_replicas=False)).awaits_revocations:
                 await resend_revocations(config_path, config)
-        await (track_losses(client, compute_loss, losses) if compute_loss else asyncio.Event().wait())
+        await (track_losses(client, compute_loss, losses, name) if compute_loss else asyncio.Event().wait())

@@ -1,7 +1,6 @@
 """`joulefed fleet gateways`."""
 
 import time
-from collections.abc import Sequence
 from datetime import UTC, datetime
 
 from msgspec.structs import asdict
@@ -22,7 +21,8 @@ from joulefed.csv_files.writer import SpreadsheetWriter
 from joulefed.deployment.fleet_checks import is_contact_unknown, list_gateways
 from joulefed.errors import InputError
 from joulefed.gateway.wall_clock import describe_offset, format_duration
-from joulefed.protocol.operator import GatewayLoad, GatewayModel
+from joulefed.protocol.models import MODEL_PROTOCOL_VERSION
+from joulefed.protocol.operator import GatewayLoad
 
 HEADER = "farm,gateway,last contact,release,certificate until,clock,free disk,jobs,cpu,broker fault"
 
@@ -55,20 +55,22 @@ def run_command(
             (
                 farm_id,
                 *_format_cells(gateway, fleet.is_restored),
-                *[_format_models(gateway.models)] * has_models,
+                *[_format_models(gateway)] * has_models,
             )
             for farm_id, gateway in gateways
         )
         print_table(HEADER.split(",") + ["models"] * has_models, cells)
 
 
-def _format_models(models: Sequence[GatewayModel]) -> str:
+def _format_models(gateway: GatewayLoad) -> str:
     """Name each model, with the reason if the gateway cannot train it."""
+    is_old = (gateway.protocol_version or MODEL_PROTOCOL_VERSION) < MODEL_PROTOCOL_VERSION
+    other_reason = "needs release 0.5.0" if is_old else "undeclared"
     return ", ".join(
         item.name
         if item.can_train
-        else f"{item.name} (no: {item.fault or item.label_policy or 'undeclared'})"
-        for item in models
+        else f"{item.name} (no: {item.fault or item.label_policy or other_reason})"
+        for item in gateway.models
     )
 
 

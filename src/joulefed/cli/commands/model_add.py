@@ -28,7 +28,9 @@ def run_command(
     name: Annotated[str, typer.Argument(help="Lowercase letters, digits, - and _. It is never reused.")],
     config: ConfigOption,
     trainer: Annotated[str, typer.Option(help=TRAINER_HELP)],
-    quorum: Annotated[int, typer.Option(min=1, help="The updates that each of its versions needs.")],
+    quorum: Annotated[
+        int, typer.Option(min=1, max=2**31 - 1, help="The updates that each of its versions needs.")
+    ],
     assignments: Annotated[
         list[str] | None,
         typer.Argument(metavar="[KEY=VALUE]...", help="Its other settings, such as priority=1."),
@@ -46,6 +48,11 @@ def run_command(
     as_json: JsonOption = False,
 ) -> None:
     """Add a model to the running cluster. It trains from the next announced round on."""
+    model_options.check_identifier("the name", name)
+    model_options.check_identifier("--label-kind", label_kind)
+    round_settings = model_options.parse_assignments(assignments)
+    if "quorum" in round_settings:
+        raise InputError("state the quorum only with --quorum")
     package = parse_trainer_file(trainer)
     authority = load_signer(config, cluster) if package else None
     fields = model_options.build_model_fields(
@@ -55,7 +62,7 @@ def run_command(
     request = build_new_model(
         name,
         settings,
-        model_options.parse_assignments(assignments) | {"quorum": quorum},
+        round_settings | {"quorum": quorum},
         label_kind,
         model_options.parse_trial(farm_ids, fraction),
         _try_package(package.data, settings) if package else None,
@@ -64,6 +71,7 @@ def run_command(
         request = attach_package(request, package.data, authority)
     call_cluster(config, lambda client: client.get_status(include_replicas=False))  # Fails sooner.
     status = call_cluster(config, lambda client: client.add_model(request), UPLOAD_TIMEOUT_S)
+    model_options.warn_of_unknown_farms(config, farm_ids)
     message = model_options.describe_role(status, name)
     if request.package:
         message += f" Gateways fetch its trainer, whose digest is {request.package.digest}."

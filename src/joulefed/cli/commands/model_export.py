@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from joulefed.cli.connection import call_cluster
-from joulefed.cli.model_options import NameOption
+from joulefed.cli.model_options import NameOption, check_default_model
 from joulefed.cli.output import ConfigOption, JsonOption, print_outcome
 from joulefed.modelfile import check_model_suffix, save_model
 from joulefed.protocol.models import DEFAULT_MODEL_NAME
@@ -21,6 +21,7 @@ def run_command(
 ) -> None:
     """Write a published version to a file."""
     check_model_suffix(file)
+    check_default_model(config, name, may_be_retired=True)
     exported_version, weights = call_cluster(config, lambda client: client.fetch_model(version, name))
     status = call_cluster(config, lambda client: client.get_status(include_replicas=False))
     settings = status.get_model(name).specification

@@ -5,9 +5,9 @@ from typing import Annotated
 
 import typer
 
-from joulefed.cli.model_options import NameArgument, describe_trainer
+from joulefed.cli.model_options import NameArgument, describe_trainer, fetch_model_status
 from joulefed.cli.output import ConfigOption, JsonOption, print_outcome
-from joulefed.cli.signing import SignerOption, fetch_model_status, sign_again
+from joulefed.cli.signing import SignerOption, sign_again
 
 
 def run_command(

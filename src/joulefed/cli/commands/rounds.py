@@ -9,6 +9,7 @@ import typer
 from joulefed.cli.connection import call_cluster
 from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_notes, print_table
 from joulefed.errors import InputError
+from joulefed.protocol.models import DEFAULT_MODEL_ID
 from joulefed.protocol.operator import RoundExplanation, RoundHistory, RoundSummary
 from joulefed.protocol.quality import Quality
 from joulefed.protocol.training import VersionScore
@@ -45,7 +46,7 @@ def run_command(
     else:
         _print_history(rounds)
         if quality := next((summary.quality for summary in rounds if summary.quality), None):
-            _print_quality(quality)
+            _print_quality(quality, any(summary.select_model(DEFAULT_MODEL_ID) for summary in rounds))
 
 
 def _print_history(whole_rounds: list[RoundSummary]) -> None:
@@ -118,8 +119,8 @@ def _print_explanation(explanation: RoundExplanation) -> None:
         print_table(EXPLANATION_HEADER.split(","), rows)
 
 
-def _print_quality(quality: Quality) -> None:
-    if quality.loss is not None:
+def _print_quality(quality: Quality, has_default_model: bool) -> None:
+    if quality.loss is not None and has_default_model:
         print(
             f"The loss, with its standard error, is on {quality.observation_count} observations that were "
             f"scored before any job trained on them. Untrained: {quality.untrained_loss:.3f}."

@@ -6,10 +6,11 @@ import msgspec
 import typer
 
 from joulefed.cli.connection import call_cluster
-from joulefed.cli.model_options import NameOption, parse_assignments
+from joulefed.cli.model_options import NameOption, check_default_model, parse_assignments
 from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_table
 from joulefed.errors import InputError
 from joulefed.protocol.models import DEFAULT_MODEL_NAME
+from joulefed.protocol.settings import PER_MODEL_SETTING_NAMES
 
 
 def run_command(
@@ -22,6 +23,8 @@ def run_command(
 ) -> None:
     """Show the round settings, or change them from the next announced round on."""
     changes = parse_assignments(assignments)
+    if changes.keys() & PER_MODEL_SETTING_NAMES:
+        check_default_model(config, name)
     status = call_cluster(
         config, lambda client: client.update_settings(changes, name) if changes else client.get_status(False)
     )

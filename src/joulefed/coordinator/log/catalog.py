@@ -27,6 +27,7 @@ class ModelUse(msgspec.Struct, frozen=True, kw_only=True):
 
     role: ModelRole = ModelRole.SERVING
     trial: Trial | None = None  # It limits the farms that train a candidate.
+    trial_quorum: int | None = None  # While a promotion has raised the quorum: its value before that.
     promotion_number: int = 0  # Of a serving model: the catalog's revision when it began to serve.
     predecessor_id: int | None = None  # The model that served before it, and does again after a demotion.
     retired_serial: int | None = None  # Of its package's signature at its last retirement.

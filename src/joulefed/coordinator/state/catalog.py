@@ -22,8 +22,11 @@ def compute_model_bits(control: Control, gateway: GatewayEntry) -> int:
     )
 
 
-def build_catalog(control: Control, farm_id: str) -> Catalog:
+def build_catalog(view: View, farm_id: str) -> Catalog:
     """Return the catalog for one farm. It does not reveal which other farms take part in a trial."""
+    control = view.control
+    gateway_count = sum(head.gateway_count for head in view.heads)
+    min_cohort_size = control.settings.min_cohort_size
     entries = (
         CatalogEntry(
             model_id=model.model_id,
@@ -33,6 +36,7 @@ def build_catalog(control: Control, farm_id: str) -> Catalog:
             tensors=get_model_table(model.specification).tensors,
             label_kind=model.label_kind,
             channel_names=model.channel_names,
+            is_small_trial=model.trial is not None and model.trial.is_small(gateway_count, min_cohort_size),
             is_selected=is_farm_selected(model, farm_id),
             promotion_number=model.use.promotion_number if model.is_serving else None,
             package=model.package,

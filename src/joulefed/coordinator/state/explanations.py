@@ -29,7 +29,7 @@ CAUSES = {
     DecisionReason.STANDBY: "it is on standby to replace a lost job",
     DecisionReason.AWAITING_PLAN: "the plan is made once the other sensors have woken",
     DecisionReason.QUORUM_UNREACHABLE: "the fleet cannot reach the quorum, so a job would waste energy",
-    DecisionReason.NO_LABELS: "its gateway has no usable observations or readings for it",
+    DecisionReason.NO_LABELS: "its gateway has no usable observations, readings or trainer for it",
     DecisionReason.NO_LINK: "it has no link to a running gateway",
     DecisionReason.ROUND_NOT_OPEN: "it checked in while no round was open",
     DecisionReason.UNREGISTERED: "it has not sent its profile",

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.log.catalog import DELETED_ROUND_ID, ModelEntry, ModelState, ModelUse, Retention
 from joulefed.coordinator.log.records import Control, RoundEntry, View
+from joulefed.coordinator.state.rounds import count_farms
 from joulefed.errors import InputError
 from joulefed.learning.job_context import change_hyperparameters
 from joulefed.protocol.hyperparameters import Hyperparameters
@@ -29,6 +30,8 @@ from joulefed.protocol.settings import (
 from joulefed.storage.refs import BlobRef
 
 MAX_CATALOG_BYTES = 384 * 2**10  # A quarter of etcd's limit on a request.
+# Of the offloads that the gateways can run in a round. A trial's farms may be larger than the others.
+MAX_PROMOTED_SUPPLY_FRACTION = 0.25
 
 
 def get_model(control: Control, name: str) -> ModelEntry:
@@ -97,8 +100,11 @@ def promote_model(view: View, name: str) -> Control:
         return control
     _check_reactivation(view, model)
     serving = control.find_serving_model(model.label_kind)
-    promoted = _change_use(_start_serving(control, model), predecessor_id=serving and serving.model_id)
-    replaced = [_change_use(serving, role=ModelRole.CANDIDATE, trial=None)] if serving else []
+    promoted = _start_serving(control, _raise_trial_quorum(view, model, serving))
+    promoted = _change_use(promoted, predecessor_id=serving and serving.model_id)
+    replaced = []
+    if serving:
+        replaced.append(_change_use(serving, role=ModelRole.CANDIDATE, trial=None, trial_quorum=None))
     return _revise_catalog(control, promoted, *replaced)
 
 
@@ -113,7 +119,7 @@ def demote_model(view: View, name: str) -> Control:
         raise InputError(
             f"no unretired model served before {name!r}: promote another model, or retire this one"
         )
-    demoted = _change_use(model, role=ModelRole.CANDIDATE)
+    demoted = _change_use(_restore_trial_quorum(model), role=ModelRole.CANDIDATE)
     return _revise_catalog(control, demoted, _start_serving(control, predecessor))
 
 
@@ -128,7 +134,7 @@ def retire_model(view: View, name: str) -> Control:
     predecessor = _find_predecessor(control, model) if model.is_serving else None
     successors = [_start_serving(control, predecessor)] if predecessor else []
     serial = model.package.serial if model.package else None
-    retired = _change_use(model, role=ModelRole.RETIRED, retired_serial=serial)
+    retired = _change_use(_restore_trial_quorum(model), role=ModelRole.RETIRED, retired_serial=serial)
     return _revise_catalog(control, retired, *successors)
 
 
@@ -263,8 +269,41 @@ def _check_reactivation(view: View, model: ModelEntry) -> None:
 
 
 def _find_predecessor(control: Control, model: ModelEntry) -> ModelEntry | None:
-    predecessor_id = model.use.predecessor_id
-    return None if predecessor_id is None else control.active_models.get(predecessor_id)
+    """Return the last unretired model that served before `model`."""
+    visited_ids = {None, model.model_id}  # A model that served twice makes a cycle.
+    while (predecessor_id := model.use.predecessor_id) not in visited_ids:
+        assert predecessor_id is not None
+        visited_ids.add(predecessor_id)
+        model = control.models[predecessor_id]
+        if not model.is_retired:
+            return model
+    return None
+
+
+def _raise_trial_quorum(view: View, model: ModelEntry, serving: ModelEntry | None) -> ModelEntry:
+    """Scale the quorum from the trial's farms to all, up to that of `serving` and a part of the slots."""
+    if model.trial is None:
+        return model
+    farm_count = count_farms(view)
+    trial_quorum = model.settings.quorum
+    quorum = min(
+        trial_quorum * farm_count / max(model.trial.estimate_farm_count(farm_count), 1),
+        MAX_PROMOTED_SUPPLY_FRACTION * sum(head.forecast.supply_count for head in view.heads),
+        serving.settings.quorum if serving else math.inf,
+    )
+    if int(quorum) <= trial_quorum:
+        return model
+    raised = replace(model, settings=replace(model.settings, quorum=int(quorum)))
+    return _change_use(raised, trial_quorum=trial_quorum)
+
+
+def _restore_trial_quorum(model: ModelEntry) -> ModelEntry:
+    if model.use.trial_quorum is None:
+        return model
+    quorum = min(model.use.trial_quorum, model.settings.quorum)
+    min_quorum = model.settings.min_quorum and min(model.settings.min_quorum, quorum)
+    restored = replace(model, settings=replace(model.settings, quorum=quorum, min_quorum=min_quorum))
+    return _change_use(restored, trial_quorum=None)
 
 
 def _change_use(model: ModelEntry, **changes: object) -> ModelEntry:

@@ -117,8 +117,9 @@ def compare_models(farms: Sequence[Sequence[Comparison]], name: str, serving_nam
         changes.append(float(np.average([item.loss - item.serving_loss for item in farm], weights=counts)))
     weights = _limit_weights(label_counts)
     loss, _ = _estimate_mean(losses, weights)
-    loss_change, _ = _estimate_mean(changes, weights)
-    standard_error = _compute_standard_error(np.array(changes), weights)  # Winsorized, three would be equal.
+    loss_change, standard_error = _estimate_mean(changes, weights)
+    if len(farms) == 3:  # Their winsorized values are equal.
+        standard_error = _compute_standard_error(np.array(changes), weights)
     return ModelComparison(
         name=name,
         serving_name=serving_name,

@@ -47,8 +47,8 @@ async function refreshRounds() {
   const rounds = await fetchJson("rounds");
   outliers = findNewestQuality(rounds)?.outliers ?? [];
   renderHistory(rounds);
-  renderFleetLoss(rounds);
-  renderValidation(rounds, getSelection().model);
+  renderFleetLoss(rounds, models);
+  renderValidation(rounds, models, getSelection().model);
 }
 
 async function refreshFleet() {

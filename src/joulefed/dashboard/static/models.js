@@ -38,9 +38,10 @@ export function renderModels(models, comparisons) {
       createLabel(describeFarms(model), "sentence"),
       describeVersion(model),
       describeProgress(model),
+      model.training.scores.at(-1)?.loss.toPrecision(4) ?? "–",
       createLabel(comparison ? describeComparison(comparison) : "–", "sentence"),
     ];
   };
-  const header = ["Model", "Role", "Label kind", "Farms", "Version", "Updates", "Held-out loss"];
+  const header = ["Model", "Role", "Label kind", "Farms", "Version", "Updates", "Validation loss", "Comparison"];
   setContent("models", createTable(header, models.map(createRow)));
 }

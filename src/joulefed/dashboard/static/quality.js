@@ -12,7 +12,10 @@ export function describeOutlier({ cause, value, typical_value, model_name }) {
   return `its ${measure} stands out: ${value.toPrecision(3)} against ${typical_value.toPrecision(3)}`;
 }
 
-export function renderFleetLoss(rounds) {
+/** Gateways score new observations only with `default`. The other models have a validation loss. */
+export function renderFleetLoss(rounds, models) {
+  getElement("fleet-loss").parentElement.hidden = models[0]?.role === "retired";
+  setContent("fleet-loss-model", `${models.length > 1 ? "of default, " : ""}by round, ± standard error`);
   const quality = findNewestQuality(rounds);
   const points = rounds
     .filter((round) => Number.isFinite(round.quality?.loss))
@@ -43,23 +46,27 @@ function describeScore({ version, loss, loss_change, noise_std, metrics }) {
   return `version ${version}: ${loss.toPrecision(4)}${error}${change}${values.join("")}`;
 }
 
-/** Show the scores of the model `selectedName`, or else of the one that was scored last. */
-export function renderValidation(rounds, selectedName) {
+/** Show the scores of the model `selectedName`, or else of each serving model, or else of the one scored last. */
+export function renderValidation(rounds, models, selectedName) {
   const outcomes = rounds
     .flatMap((round) => (round.models.length ? round.models : [{ ...round, name: "default" }]))
     .filter((outcome) => outcome.validation);
-  const name = selectedName ?? outcomes[0]?.name;
-  const scores = outcomes.filter((outcome) => outcome.name === name).map((outcome) => outcome.validation);
-  getElement("validation").parentElement.hidden = !scores.length;
-  setContent("validation-model", rounds[0]?.models.length ? `of ${name}, by version` : "by model version");
-  if (!scores.length) return;
-  const points = scores.map((score) => ({ label: score.version, value: score.loss, tooltip: describeScore(score) })).reverse();
-  const source = `${formatNoun(scores[0].label_count, "held-out label")} of ${formatNoun(scores[0].farm_count, "farm")}`;
-  setContent(
-    "validation",
-    drawLineChart("validation", points, "Validation loss by version"),
-    createNote(`On ${source}, ${describeScore(scores[0])}.`),
-  );
+  const scoredNames = [...new Set(outcomes.map((outcome) => outcome.name))];
+  const servingNames = models.filter(({ name, role }) => role === "serving" && scoredNames.includes(name)).map(({ name }) => name);
+  const defaultNames = servingNames.length ? servingNames : scoredNames.slice(0, 1);
+  const names = scoredNames.includes(selectedName) ? [selectedName] : defaultNames;
+  getElement("validation").parentElement.hidden = !names.length;
+  setContent("validation-model", rounds[0]?.models.length ? `of ${names.join(" and ")}, by version` : "by model version");
+  const drawScores = (name) => {
+    const scores = outcomes.filter((outcome) => outcome.name === name).map((outcome) => outcome.validation);
+    const points = scores.map((score) => ({ label: score.version, value: score.loss, tooltip: describeScore(score) })).reverse();
+    const source = `${formatNoun(scores[0].label_count, "held-out label")} of ${formatNoun(scores[0].farm_count, "farm")}`;
+    return [
+      drawLineChart("validation", points, `Validation loss of ${name} by version`),
+      createNote(`${names.length > 1 ? `${name}: on` : "On"} ${source}, ${describeScore(scores[0])}.`),
+    ];
+  };
+  setContent("validation", ...names.flatMap(drawScores));
 }
 
 /** `losses` is null unless the server has held-out data. */

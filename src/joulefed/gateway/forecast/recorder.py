@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 
 import structlog
+from msgspec.structs import replace
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
@@ -16,6 +17,7 @@ from joulefed.gateway.forecast.forecaster import FarmForecaster
 from joulefed.gateway.forecast.risk import Forecast
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.risk_history import INTERVAL_S, RETENTION_S, RiskHistory, RiskRow
+from joulefed.protocol.models import DEFAULT_MODEL_NAME
 
 RECORD_INTERVAL_S = 300.0
 TREND_S = 7 * 86400
@@ -44,7 +46,9 @@ class ForecastRecorder(Collector):
             if models != recorded_models or self._clock.get_time() >= due_s + delay_s:
                 recorded_models = models
                 due_s = self._clock.get_time() + RECORD_INTERVAL_S
-                self._forecasts = await self._forecaster.compute_forecasts()
+                self._forecasts = list(
+                    map(_remove_untrained_risks, await self._forecaster.compute_forecasts())
+                )
                 self.on_forecasts(self._forecasts)
                 try:
                     await asyncio.to_thread(self._store_forecasts, self._forecasts)
@@ -71,6 +75,13 @@ class ForecastRecorder(Collector):
             for row in self.history.read_rows(now_s - TREND_S):
                 trends[row.label_kind, row.plot_id].append(row)
             self.trends = dict(trends)
+
+
+def _remove_untrained_risks(forecast: Forecast) -> Forecast:
+    """The page says that an added model is untrained. An automation would act on the bare number."""
+    if forecast.model_version != 0 or forecast.model_name == DEFAULT_MODEL_NAME:
+        return forecast
+    return replace(forecast, plots=[replace(plot, risk=None) for plot in forecast.plots])
 
 
 def _list_rows(forecasts: Sequence[Forecast]) -> list[RiskRow]:

@@ -208,6 +208,9 @@ class ModelSet:
             if runner.config.model_id not in self.added:
                 self.added[runner.config.model_id] = runner
                 self._clear_error(runner)
+                entry = self.catalog.find_entry(runner.config.model_id)
+                if entry and entry.is_small_trial:  # The coordinator can call it only from that round on.
+                    self._services.rounds.core.join_next_round()
                 logger.info("model_started")
             while self.default.labels.farm is default_farm:
                 await self._services.rounds.changes.wait_for_change(math.inf)

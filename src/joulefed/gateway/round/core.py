@@ -370,6 +370,10 @@ class RoundCore:
             self._report_at_s = -math.inf
             self._report_by_s = now_s
 
+    def join_next_round(self) -> None:
+        """Take part in the next round whatever its cohort, as if the coordinator had called the gateway."""
+        self._called_round_id = self.view.status.round_id + 1
+
     def _may_stand_by(self, round_id: int) -> bool:
         """The coordinator knows the farm's position only if the gateway has declared its sensors."""
         return self.profile.sensor_count > 0 and round_id != self._called_round_id

@@ -40,6 +40,9 @@ class VirtualBackhaul:
         self.batch_bytes = 0.0  # In the current period.
         self._large_batch_counts = np.zeros(gateway_count, np.int64)
         self.called_round_ids = np.zeros(gateway_count, np.int64)
+        for model_id, model in enumerate(scenario.added_model, 1):
+            if model.trial and model.trial.is_small(gateway_count, scenario.round.min_cohort_size):
+                self.called_round_ids[world.model_bits >> model_id & 1 != 0] = 1
         self._replica_free_s = 0.0  # Of each replica's incoming link.
         self._uplink_free_s = np.zeros(gateway_count)
         self._downlink_free_s = np.zeros(gateway_count)

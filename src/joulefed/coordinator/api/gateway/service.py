@@ -266,10 +266,10 @@ class GatewayService:
         self._tasks.start_task(run_operation())
 
     async def _read_catalog(self, sender: Identity, request: FetchCatalog) -> Catalog | Retry:
-        control = (await self._tracker.read_view()).control
-        if control.catalog_revision < request.min_revision:
+        view = await self._tracker.read_view()
+        if view.control.catalog_revision < request.min_revision:
             return UNAVAILABLE_REPLY
-        return build_catalog(control, sender.farm_id)
+        return build_catalog(view, sender.farm_id)
 
     async def _read_package(self, request: FetchPackage) -> PackageSelection | Rejected:
         end = request.offset + request.size_bytes
