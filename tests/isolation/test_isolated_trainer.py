@@ -129,7 +129,7 @@ async def test_timeout_applies_again_after_an_import(tmp_path, first_statement):
 def test_import_that_hangs_ends_its_process(tmp_path):
     source = f"{write_module(tmp_path, 'import time; time.sleep(3600)')}; import {tmp_path.name}"
     with closing(TrainerProcess()) as process:
-        assert process.run_call(Call(LOAD_METHOD_NAME, (FAULTY_MODEL,), 60)) is None
+        assert process.run_call(Call(LOAD_METHOD_NAME, (FAULTY_MODEL,), 60)) is False
         failure = process.run_call(Call("run_source", (source,), 0.2, import_timeout_s=0.3))
         assert failure.cause == "did not finish its imports and return in 0.3 s"
         assert f"{tmp_path.name}.py" in failure.traceback

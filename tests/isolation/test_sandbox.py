@@ -23,21 +23,23 @@ from joulefed.isolation.trainer import (
     get_private_trainer,
     run_in_trainer_thread,
 )
+from joulefed.learning.plausibility import ChannelRange, get_channel_ranges
 from joulefed.learning.trainer import TrainerError
 from joulefed.protocol.settings import ModelSettings
 from tests.support import delivered_trainer
+from tests.support.guide_shell import REPOSITORY
 
 SETTINGS = ModelSettings(trainer="delivered_trainer:DeliveredTrainer", parameter_count=16, block_size=8)
 DENIED = "raised (PermissionError|FileNotFoundError|OSError)"
 
 
 class Probe:
-    def __init__(self, directory, sandbox, uses_torch=False):
+    def __init__(self, directory, sandbox):
         self.directory = directory
         self.code_directory = directory / "code"
         self.code_directory.mkdir(exist_ok=True)
         shutil.copy(delivered_trainer.__file__, self.code_directory)
-        self.trainer = IsolatedTrainer(SETTINGS, TrainerCode(self.code_directory, sandbox, uses_torch))
+        self.trainer = IsolatedTrainer(SETTINGS, TrainerCode(self.code_directory, sandbox))
         self.close = self.trainer.close
 
     def run_source(self, source, trainer=None):
@@ -138,6 +140,23 @@ result = float(asyncio.run(asyncio.to_thread(numpy.linalg.norm, [3, 4])))
     assert probe.run_source(source) == 5
 
 
+def test_parent_gets_every_field_of_a_channel_range(probe):
+    assert get_channel_ranges(probe.trainer) == {0: ChannelRange(0, 100, saturation=97)}
+
+
+@pytest.mark.parametrize(
+    ("trainer", "layout"),
+    [
+        ("frost_risk:FrostRiskTrainer", {"parameter_count": 4, "block_size": 4}),
+        ("frost_model:FrostTrainer", {"parameter_count": 416, "block_size": 26}),
+    ],
+)
+def test_trial_job_of_an_example_succeeds(trainer, layout):
+    code = TrainerCode(REPOSITORY / "examples/frost", Sandbox())
+    with closing(IsolatedTrainer(ModelSettings(trainer=trainer, **layout), code)) as isolated:
+        assert isolated.run_trial_job() is None
+
+
 def test_private_processes_share_no_state_or_file_with_the_others(probe):
     private_trainer = get_private_trainer(probe.trainer)
     path = probe.run_source(
@@ -188,7 +207,7 @@ except TrainerError as error:
 
 def test_kernel_without_either_mechanism_runs_nothing(tmp_path):
     command = [sys.executable, "-c", RESTRICTED_GATEWAY, tmp_path, "landlock_create_ruleset", "unshare"]
-    output = subprocess.check_output(command, cwd=Path(__file__).parents[2], text=True)
+    output = subprocess.check_output(command, cwd=REPOSITORY, text=True)
     assert output.startswith("SandboxError") and "Landlock" in output and "user namespace" in output
     assert not (tmp_path / "created").exists()
 
@@ -230,7 +249,9 @@ async def test_reply_is_bounded_in_size_and_time(probe):
 
 
 def test_torch_processes_share_one_import_but_no_random_state(tmp_path):
-    with closing(Probe(tmp_path, Sandbox(), uses_torch=True)) as probe:
+    with closing(Probe(tmp_path, Sandbox())) as probe:
+        with (probe.code_directory / "delivered_trainer.py").open("a") as file:
+            file.write("import safetensors.torch")
         source = "import numpy, torch; result = os.getppid(), torch.rand(1).item(), numpy.random.random()"
         first = probe.run_source(source)
         second = probe.run_source(source, get_private_trainer(probe.trainer))

@@ -9,6 +9,7 @@ class DeliveredTrainer:
     """Its update shows how many true labels its process has seen."""
 
     channel_names = ("humidity_percent",)
+    channel_ranges = {"humidity_percent": (0, 100, 97)}  # noqa: RUF012
     history_s = 3600
     observation_range = (0.0, 1.0)
     accepts_randomized_labels = True

@@ -97,9 +97,7 @@ def load_packaged_trainer(data: bytes, settings: ModelSettings) -> IsolatedTrain
     atexit.register(shutil.rmtree, directory, ignore_errors=True)
     wheel.unpack_files(directory)
     with suppress(SandboxError):
-        return IsolatedTrainer(
-            settings, TrainerCode(directory, Sandbox(), wheel.uses_torch)
-        ).load_attributes()
+        return IsolatedTrainer(settings, TrainerCode(directory, Sandbox())).load_attributes()
     return IsolatedTrainer(settings, TrainerCode(directory)).load_attributes()
 
 

@@ -18,9 +18,10 @@ from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.hyperparameters import Hyperparameters
 
 SANDBOX_METHOD_NAME = "__enter__"  # With the arguments of `enter_sandbox`.
+# These two return whether the process has imported PyTorch.
 LOAD_METHOD_NAME = "__init__"  # With the ModelSettings and, optionally, the module's directory.
-DESCRIBE_METHOD_NAME = "__dir__"  # Returns a TrainerDescription.
 TRIAL_METHOD_NAME = "__call__"  # Runs `run_trial_job`.
+DESCRIBE_METHOD_NAME = "__dir__"  # Returns a TrainerDescription.
 KILL_DELAY_S = 1.0  # From a timeout until a process that has not answered is ended.
 PICKLE_PROTOCOL = 4  # Protocol 5 would keep an array read-only.
 MAX_TRACEBACK_BYTES = 8192
@@ -61,7 +62,7 @@ class TrainerDescription(msgspec.Struct, frozen=True, kw_only=True):
     history_s: Annotated[int, Meta(ge=0, le=int(MAX_QUANTITY))]
     observation_range: _Range
     accepts_randomized_labels: bool
-    channel_ranges: dict[str, _Range]
+    channel_ranges: dict[str, tuple[float, ...]]  # The fields of ChannelRange.
     metric_ranges: dict[str, _Range]
     hyperparameter_defaults: Hyperparameters | None
     optional_method_names: tuple[str, ...]

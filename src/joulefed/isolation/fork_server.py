@@ -15,14 +15,15 @@ import numpy as np
 
 MESSAGE = struct.Struct("=q")  # A request is FORK_REQUEST, or the id of a process to wait for.
 FORK_REQUEST = 0
-_PRELOADED_MODULE_NAMES = ("torch", "torch._dynamo")  # The first optimizer imports the second.
 
 
 def serve_forks(control_descriptor: int) -> list[int]:
     """Return only in a new process, with the arguments of `serve_calls`."""
-    for name in _PRELOADED_MODULE_NAMES:
-        with suppress(Exception):  # The trainer's own import reports it.
-            importlib.import_module(name)
+    with suppress(Exception):  # The trainer's own import reports it.
+        torch = importlib.import_module("torch")
+        # The first optimizer imports this. It may look for a GPU, which a forked process then cannot use.
+        if not torch.backends.cuda.is_built() or os.environ.get("CUDA_VISIBLE_DEVICES") == "":
+            importlib.import_module("torch._dynamo")
     gc.collect()
     gc.freeze()  # A collection would write to every object, and so copy its page.
     with socket.socket(fileno=control_descriptor) as control:

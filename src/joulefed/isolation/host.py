@@ -57,11 +57,12 @@ class _TrainerHost:
             settings, *directories = call.arguments
             sys.path[:0] = map(str, directories)
             self._trainer = load_trainer(settings)
-            return None
+            return "torch" in sys.modules
         if call.method_name == DESCRIBE_METHOD_NAME:
             return describe_trainer(self._trainer)
         if call.method_name == TRIAL_METHOD_NAME:
-            return run_trial_job(self._trainer, *call.arguments)
+            run_trial_job(self._trainer, *call.arguments)
+            return "torch" in sys.modules
         return getattr(self._trainer, call.method_name)(*call.arguments)
 
 

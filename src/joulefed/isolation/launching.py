@@ -31,6 +31,7 @@ def start_interpreter(descriptors: Sequence[int], output_descriptor: int, is_san
     if is_sandboxed:
         environment = {name: os.environ[name] for name in _SANDBOX_VARIABLE_NAMES if name in os.environ}
         environment["USER"] = "trainer"  # The sandbox has no /etc/passwd.
+        environment["CUDA_VISIBLE_DEVICES"] = ""
         environment["TORCHINDUCTOR_CACHE_DIR"] = "/"  # A fork server's import must not need a writable disk.
     # A job is planned for one core, and a BLAS thread pool in each process would cost memory.
     environment.setdefault("OMP_NUM_THREADS", "1")
@@ -91,16 +92,17 @@ class _ForkServer:
             kill_process_group(self._process)
 
 
-_servers: dict[bool, _ForkServer] = {}  # By whether its environment is that of a sandbox.
+_servers: dict[tuple[object, ...], _ForkServer] = {}  # By what its processes inherit.
 _servers_lock = threading.Lock()
 
 
 class ForkedProcess:
     def __init__(self, descriptors: Sequence[int], output_descriptor: int, is_sandboxed: bool) -> None:
+        key = (is_sandboxed, *sys.path)
         with _servers_lock:
-            if is_sandboxed not in _servers or _servers[is_sandboxed].is_closed:
-                _servers[is_sandboxed] = _ForkServer(is_sandboxed)
-            self._server = _servers[is_sandboxed]
+            if key not in _servers or _servers[key].is_closed:
+                _servers[key] = _ForkServer(is_sandboxed)
+            self._server = _servers[key]
             self._server.user_count += 1
         try:
             self.pid = self._server.send_request(FORK_REQUEST, [*descriptors, output_descriptor])

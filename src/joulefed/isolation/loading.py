@@ -45,17 +45,17 @@ def check_attributes(trainer: Trainer) -> None:
     get_metric_ranges(trainer)
 
 
-def find_module_file(trainer_name: str, directory: Path) -> Path | None:
-    """Return the top-level module or package in `directory` of `trainer_name`, if that is MODULE:FACTORY.
+def is_in_directory(trainer_name: str, directory: Path) -> bool:
+    """Return whether `trainer_name` is MODULE:FACTORY, with a module or package of `directory`.
 
     A dotted FACTORY could reach any module that MODULE imports.
     """
     module_name, _, factory_name = trainer_name.partition(":")
     names = module_name.split(".")
     if not all(name.isidentifier() for name in (*names, factory_name)):
-        return None
+        return False
     paths = (directory / f"{names[0]}.py", directory / names[0] / "__init__.py")
-    return next(filter(os.path.isfile, paths), None)
+    return any(map(os.path.isfile, paths))
 
 
 def describe_trainer(trainer: Trainer) -> TrainerDescription:
@@ -66,7 +66,7 @@ def describe_trainer(trainer: Trainer) -> TrainerDescription:
         observation_range=(float(low), float(high)),
         accepts_randomized_labels=accepts_randomized_labels(trainer),
         channel_ranges={
-            str(trainer.channel_names[index]): (float(limits[0]), float(limits[1]))
+            str(trainer.channel_names[index]): tuple(map(float, limits))
             for index, limits in get_channel_ranges(trainer).items()
         },
         metric_ranges={

@@ -33,8 +33,9 @@ _ERROR_DESCRIPTOR = 2  # A trainer's `print` must not enter a command's JSON out
 class TrainerProcess:
     """One thread at a time may use it. Any thread may call `kill`."""
 
-    def __init__(self, is_sandboxed: bool = False, uses_torch: bool = False) -> None:
+    def __init__(self, is_sandboxed: bool = False, is_forked: bool = False) -> None:
         """If `is_sandboxed`, it inherits nothing that a sandbox must hide. The first call must enter that."""
+        self.is_forked = is_forked
         self._exit_code: int | None = None
         self._kill_lock = threading.Lock()
         self._was_interrupted = False
@@ -56,7 +57,7 @@ class TrainerProcess:
                 with suppress(OSError):
                     self.temporary_directory = Path(tempfile.mkdtemp(prefix="joulefed-trainer-"))
                     resources.callback(shutil.rmtree, self.temporary_directory, ignore_errors=True)
-            start_process = ForkedProcess if uses_torch else start_interpreter
+            start_process = ForkedProcess if is_forked else start_interpreter
             descriptors = (child_connection.fileno(), writer)
             self._process = start_process(descriptors, output_descriptor, is_sandboxed)
             self._resources = resources.pop_all()

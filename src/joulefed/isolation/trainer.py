@@ -59,6 +59,13 @@ _current_scope: ContextVar[_CallScope] = ContextVar("trainer_call_scope")
 _lock = threading.Lock()  # Guards each scope, and the lists of idle processes.
 
 
+def _enter_scope(scope: _CallScope, process: TrainerProcess) -> None:
+    with _lock:
+        if scope.is_cancelled:
+            raise asyncio.CancelledError
+        scope.process = process
+
+
 def _create_executor() -> ThreadPoolExecutor:
     """Not the default executor, whose threads write the outbox. Its size bounds the number of processes."""
     return ThreadPoolExecutor((os.cpu_count() or 1) + 4 + MAX_OVERDUE_JOB_COUNT, "trainer")
@@ -80,7 +87,7 @@ class TrainerCode(NamedTuple):
 
     directory: Path
     sandbox: Sandbox | None = None
-    uses_torch: bool = False
+    may_share_torch: bool = True  # Off only to measure what sharing saves.
 
 
 class IsolatedTrainer:
@@ -97,6 +104,7 @@ class IsolatedTrainer:
         self._idle_processes: list[TrainerProcess] = []
         self._private_processes: list[TrainerProcess] = []  # The idle ones of `private_trainer`.
         self._is_closed = threading.Event()
+        self._uses_torch = threading.Event()  # Its processes then start from the fork server.
         # Its own threads, so that a trainer that hangs cannot take those of another.
         self.executor = _create_executor()
         atexit.register(self.close)
@@ -131,7 +139,10 @@ class IsolatedTrainer:
         Any other error is returned, because a trainer may rightly refuse such data.
         """
         try:
-            self._call_method(TRIAL_METHOD_NAME, self._settings.layout, may_reuse=False, keeps_process=False)
+            layout = self._settings.layout
+            self._record_imports(
+                self._call_method(TRIAL_METHOD_NAME, layout, may_reuse=False, keeps_process=False)
+            )
         except MissingModuleError:
             raise
         except TrainerError as error:
@@ -155,12 +166,14 @@ class IsolatedTrainer:
         is_loaded = process is not None
         process = process or self._create_process()
         try:
-            with _lock:
-                if scope.is_cancelled:
-                    raise asyncio.CancelledError
-                scope.process = process
+            _enter_scope(scope, process)
             if not is_loaded:
                 self._load_trainer(process)
+                if self._uses_torch.is_set() and not process.is_forked:
+                    process.close()
+                    process = self._create_process()
+                    _enter_scope(scope, process)
+                    self._load_trainer(process)
                 is_loaded = True
             return self._run_call(process, Call(method_name, arguments, scope.timeout_s))
         finally:
@@ -183,9 +196,9 @@ class IsolatedTrainer:
         return None
 
     def _create_process(self) -> TrainerProcess:
-        code = self._code
+        is_sandboxed = self._code is not None and self._code.sandbox is not None
         try:
-            return TrainerProcess(code.sandbox is not None, code.uses_torch) if code else TrainerProcess()
+            return TrainerProcess(is_sandboxed, is_forked=self._uses_torch.is_set())
         except OSError as error:
             raise TrainerError(f"cannot start trainer {self._settings.trainer}: {error}") from error
 
@@ -197,7 +210,12 @@ class IsolatedTrainer:
             failure = process.run_call(Call(SANDBOX_METHOD_NAME, arguments, LOAD_TIMEOUT_S))
             if isinstance(failure, Failure):
                 raise SandboxError(f"the sandbox of trainer {self._settings.trainer} {failure.cause}")
-        self._run_call(process, Call(LOAD_METHOD_NAME, (self._settings, *directories), LOAD_TIMEOUT_S))
+        call = Call(LOAD_METHOD_NAME, (self._settings, *directories), LOAD_TIMEOUT_S)
+        self._record_imports(self._run_call(process, call))
+
+    def _record_imports(self, has_imported_torch: object) -> None:
+        if has_imported_torch is True and (self._code is None or self._code.may_share_torch):
+            self._uses_torch.set()
 
     def _run_call(self, process: TrainerProcess, call: Call) -> object:
         result = process.run_call(call)

@@ -23,7 +23,6 @@ MAX_UNPACKED_BYTES = 2**26
 MAX_FILE_COUNT = 4096
 MAX_PATH_DEPTH = 32
 _METADATA_PATH = re.compile(r"[^/]+\.dist-info/METADATA")
-_TORCH_IMPORT = re.compile(rb"^\s*(?:import|from)\s+torch\b", re.MULTILINE)
 _ARCHIVE_ERRORS = (zipfile.BadZipFile, zlib.error, EOFError, OSError, RuntimeError, ValueError)
 
 
@@ -45,10 +44,6 @@ def build_wheel(module_name: str, source: bytes) -> bytes:
         for name, content in files.items():
             archive.writestr(zipfile.ZipInfo(name), content)
     return output.getvalue()
-
-
-def imports_torch(source: bytes) -> bool:
-    return _TORCH_IMPORT.search(source) is not None
 
 
 class Wheel:
@@ -75,10 +70,6 @@ class Wheel:
             for name, content in self.files.items()
             if name.endswith(".py")
         }
-
-    @property
-    def uses_torch(self) -> bool:
-        return any(map(imports_torch, self.sources.values()))
 
     def check_trainer_name(self, trainer_name: str) -> None:
         """Raise InputError unless the factory is in this wheel, which is what a farm has approved."""

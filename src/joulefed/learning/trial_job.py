@@ -5,7 +5,7 @@ import numpy as np
 from joulefed.learning.blocks import ModelSlice
 from joulefed.learning.job_context import JobContext, get_hyperparameter_defaults
 from joulefed.learning.labels import DEFAULT_LABEL_EPSILON, accepts_randomized_labels, randomize_labels
-from joulefed.learning.plausibility import get_channel_ranges
+from joulefed.learning.plausibility import ChannelRange, get_channel_ranges
 from joulefed.learning.series import Observations, Readings
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.sensor_energy import DAY_S
@@ -15,7 +15,8 @@ READING_INTERVAL_S = 900
 MAX_HISTORY_S = 60 * int(DAY_S)
 OBSERVATION_COUNT = 4
 START_UNIX_S = 1_750_000_000
-DEFAULT_RANGE = (0.0, 100.0)
+DEFAULT_RANGE = ChannelRange(0.0, 100.0)
+MAX_VALUE = 1e6  # A range can be infinite.
 
 
 def run_trial_job(trainer: Trainer, layout: ModelLayout) -> None:
@@ -27,7 +28,8 @@ def run_trial_job(trainer: Trainer, layout: ModelLayout) -> None:
     ranges = get_channel_ranges(trainer)
     values = np.empty((len(fractions), len(trainer.channel_names)), np.float32)
     for index in range(values.shape[1]):
-        low, high = np.clip(ranges.get(index, DEFAULT_RANGE), -1e6, 1e6)
+        limits = ranges.get(index, DEFAULT_RANGE)
+        low, high = np.clip((limits.lowest, limits.highest), -MAX_VALUE, MAX_VALUE)
         values[:, index] = low + (high - low) * fractions
     readings = Readings(reading_times_s, values)
     labels = Observations(times_s, np.resize(np.array(trainer.observation_range, np.float32), len(times_s)))

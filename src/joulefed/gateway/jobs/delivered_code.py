@@ -74,7 +74,7 @@ class DeliveredCode:
         sandbox = Sandbox(
             private_paths=(self._config.data_directory.absolute(), self._config.tls.key.absolute())
         )
-        return TrainerCode(self._code_directory, sandbox, wheel.uses_torch)
+        return TrainerCode(self._code_directory, sandbox)
 
     def is_approved(self) -> bool:
         """A list that cannot be read approves nothing."""

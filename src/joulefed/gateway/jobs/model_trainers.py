@@ -1,7 +1,7 @@
 """The trainers of added models. A replica can name one, but cannot make a gateway run code."""
 
 from collections.abc import AsyncIterator, Sequence
-from contextlib import ExitStack, asynccontextmanager, closing, suppress
+from contextlib import ExitStack, asynccontextmanager, closing
 from typing import cast
 
 import structlog
@@ -9,7 +9,7 @@ import structlog
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.jobs.model_faults import ModelFaultError
-from joulefed.isolation.loading import find_module_file, load_trainer
+from joulefed.isolation.loading import is_in_directory, load_trainer
 from joulefed.isolation.trainer import (
     DEFAULT_TIMEOUT_S,
     IsolatedTrainer,
@@ -18,7 +18,6 @@ from joulefed.isolation.trainer import (
     TrainerCode,
     run_in_trainer_thread,
 )
-from joulefed.isolation.wheels import imports_torch
 from joulefed.learning.trainer import Trainer, TrainerError
 from joulefed.protocol.models import ModelFault
 from joulefed.protocol.settings import ModelSettings
@@ -32,11 +31,7 @@ logger = structlog.get_logger()
 def find_local_code(config: GatewayConfig, settings: ModelSettings) -> TrainerCode:
     """Return the code of a trainer that the farm has installed, or raise ModelFaultError."""
     directory = config.get_trainer_directory()
-    path = find_module_file(settings.trainer, directory)
-    if path is not None:
-        with suppress(OSError):  # The import reports it.
-            return TrainerCode(directory, uses_torch=imports_torch(path.read_bytes()))
-    elif settings.trainer != config.model.trainer:
+    if settings.trainer != config.model.trainer and not is_in_directory(settings.trainer, directory):
         detail = f"trainer={settings.trainer!r} is not MODULE:FACTORY with a module in {directory}"
         raise ModelFaultError(ModelFault.TRAINER_NOT_ALLOWED, detail)
     return TrainerCode(directory)
