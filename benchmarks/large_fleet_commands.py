@@ -53,9 +53,11 @@ from load.visiting_gateways import (
 COMMAND = (sys.executable, "-m", "joulefed")
 ACTIVE_GATEWAY_COUNT = 300
 QUORUM = 300  # One group's active gateways suffice.
+CHECKED_REVOCATION_COUNT = 100
 PROBE_INTERVAL_S = 0.02
 REQUEST_TIMEOUT_S = 60.0
 DASHBOARD_QUERIES = ("status", "replicas", "rounds", "fleet", "batteries", "comparisons")
+PENDING_TEXT = b"Reading round"
 PHASES = ("healthy", "rounds", "revocations", "group_down", "restore")
 
 
@@ -176,16 +178,21 @@ def list_commands(cluster: Cluster, round_id: int, farm: int, directory: Path) -
         "explain": f"explain {sensor}",
         "explain --round": f"explain {sensor} --round {round_id}",
         "explain --round --farm": f"explain {sensor} --round {round_id} --farm {get_farm_id(farm)}",
-        "model list": "model list",
+        "farm quarantine": f"farm quarantine {get_farm_id(farm)}",
+        "farm release": f"farm release {get_farm_id(farm)}",
         "fleet export": f"fleet export --force {directory / 'export'}",
         "audit": "audit",
         "cluster backup": f"cluster backup {directory / 'backup'}",
     }
     gateway = f"--farm {get_farm_id(farm)} --gateway {GATEWAY_ID}"
+    inventory_path = directory / "sensors.csv"
+    inventory_path.write_text(f"farm_id,sensor_id\n{get_farm_id(farm + 1)},imported\n")
     changes = {
         "certificate list": "certificate list",
         "gateway revoke": f"gateway revoke {gateway}",
         "gateway enroll": f"gateway enroll {gateway}",
+        "sensor import": f"sensor import {inventory_path} --sensor-directory {directory / 'sensors'}",
+        "certificate renew": "certificate renew",
     }
     commands = {label: [*text.split(), "--config", cluster.config_path] for label, text in queries.items()}
     cluster_option = ("--cluster", cluster.deployment.directory)
@@ -212,7 +219,9 @@ async def time_requests(cluster: Cluster, round_id: int, farm: int, pattern: str
             if not re.search(pattern, label):
                 continue
             async with aiohttp.ClientSession() as session, measure_operation(label, cluster) as figures:
-                status, content = await send_http_request(session, f"{url}api/{query}", REQUEST_TIMEOUT_S)
+                content = PENDING_TEXT
+                while PENDING_TEXT in content:  # The page also asks again.
+                    status, content = await send_http_request(session, f"{url}api/{query}", REQUEST_TIMEOUT_S)
                 figures |= {"peak_mb": measure_peak_rss([process]) // 10**6, "output_bytes": len(content)}
                 if status != 200:
                     figures["error"] = content.decode()[-200:]
@@ -235,11 +244,11 @@ class Run:
         self._cluster = cluster
         self._client = client
         self._pool = pool
+        self._revoked_farms: list[int] = []  # A sample.
         self._directory = cluster.deployment.directory.parent
         self._step = max(options.gateways // ACTIVE_GATEWAY_COUNT, 1)
         farms = cluster.list_farms_outside(cluster.choose_lost_group(), options.gateways)
-        # The gateways of these farms are not active, so they can be revoked.
-        self._spare_farms = [index for index in farms if index % self._step]
+        self._queried_farm = next(index for index in farms if index % self._step)  # It is not active.
 
     async def publish_round(self) -> float:
         """Return the delay of one round of the active gateways."""
@@ -268,7 +277,7 @@ class Run:
     async def measure_healthy(self) -> dict:
         await self._pool.call_actors(VisitingGateway.disconnect)
         round_id = (await self._client.get_status(include_replicas=False)).round_id
-        farm, pattern = self._spare_farms[0], self._options.only
+        farm, pattern = self._queried_farm, self._options.only
         results = await time_requests(self._cluster, round_id, farm, pattern)
         for label, arguments in list_commands(self._cluster, round_id, farm, self._directory).items():
             if re.search(pattern, label):
@@ -303,7 +312,8 @@ class Run:
 
     async def measure_revocations(self) -> dict:
         """Revoke `--revocations` gateways with one command, then one more, and publish a round."""
-        last_farm, *farms = self._spare_farms[1 : self._options.revocations + 2]
+        inactive = [index for index in range(self._options.gateways) if index % self._step]
+        last_farm, *farms = inactive[-self._options.revocations - 1 :]
         option = ["--cluster", self._cluster.deployment.directory]
         listing = await asyncio.to_thread(
             subprocess.check_output, [*COMMAND, "certificate", "list", "--json", *option]
@@ -316,8 +326,14 @@ class Run:
             "gateway revoke": ["gateway", "revoke", *gateway, *option],
         }
         results = {label: await time_command(label, item, self._cluster) for label, item in commands.items()}
+        self._revoked_farms = farms[:: math.ceil(len(farms) / CHECKED_REVOCATION_COUNT)]
+        await self._check_refusals()
         await self.publish_round()
         return results | {"round_delay_s": await self.publish_round()}
+
+    async def _check_refusals(self) -> None:
+        for gateway in create_gateways(self._cluster.deployment.directory, self._revoked_farms):
+            await gateway.require_refusal()
 
     async def measure_group_down(self) -> dict:
         await self._pool.call_actors(VisitingGateway.disconnect)
@@ -326,6 +342,7 @@ class Run:
         results = await self.measure_healthy()
         self._cluster.start_replicas()
         await self._client.wait_until_ready(READY_TIMEOUT_S)
+        await self._check_refusals()
         return results
 
     async def measure_restore(self) -> dict:
@@ -346,7 +363,8 @@ class Run:
             await self._client.wait_until_ready(READY_TIMEOUT_S)
         arguments = ["certificate", "revoke", "--cluster", cluster.deployment.directory]
         results["certificate revoke"] = await time_command("completing the restore", arguments, cluster)
-        results |= await time_requests(cluster, 0, 0, "metrics")
+        results |= await time_requests(cluster, 0, 0, "metrics|rounds")
+        await self._check_refusals()
         return results | {"round_delay_s": await self.publish_round()}
 
 

@@ -150,6 +150,7 @@ class ReplicaSamples:
         return {
             "cpu_s": float(cpu_s.sum()),
             "etcd_cpu_s": float(steps["etcd"].sum()),
+            "etcd_peak_core_count": float(steps["etcd"].max()),
             "peak_core_count": float(cpu_s.max()),
             "peak_rss_bytes": self.peak_rss_bytes,
             "received_bytes": int(steps["read_bytes"].sum()),

@@ -22,7 +22,7 @@ PROGRESS_KEYS = (
     *("round_delay_s", "publish_delay_s", "fault_delay_s", "quorum_to_publish_s"),
     *("quorum_to_held_s", "version_sending_s", "wait_p99_s", "wait_max_s"),
     *("takeover_count", "healthy_takeover_count", "round_cpu_s", "survivor_cpu_fraction"),
-    *("idle_core_count", "period_cpu_s", "jobs_per_update"),
+    *("idle_core_count", "etcd_peak_core_count", "period_cpu_s", "jobs_per_update"),
     *("peak_rss_bytes", "request_count", "batch_count", "check_in_count", "early_offer_count"),
     *("hand_over_count", "generator_cpu_s", "generator_lag_s"),
     *("ready_after_s", "connection_attempt_count", "handshake_count", "connected_p50_s", "connected_p99_s"),
@@ -148,6 +148,7 @@ async def measure_round(
             ],
             **meter.summarize_period(status.settings.period_s),
             "peak_rss_bytes": max(usage["peak_rss_bytes"] for usage in usages.values()),
+            "etcd_peak_core_count": max(usage["etcd_peak_core_count"] for usage in usages.values()),
             "cpu_per_update_s": sum(usage["cpu_s"] for usage in usages.values()) / update_count,
             "replicas": usages,
         }

@@ -52,6 +52,7 @@ def add_testbed_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--replicas", type=parse_count, default=REPLICA_COUNT, help="number of replicas")
     parser.add_argument("--cores", type=parse_count, help="pin each replica to this many cores of its own")
     parser.add_argument("--share-cores", action="store_true", help="all replicas run on the same --cores")
+    parser.add_argument("--worker-processes", type=parse_count, help="per replica; default: one per core")
     parser.add_argument("--partitions", type=parse_count, help="default: derived from the load")
     parser.add_argument("--commit-interval", type=parse_duration, help="seconds; default: the replica's")
     parser.add_argument("--precision-bits", type=int, choices=(32, 8, 4), help="default: the setting's")
@@ -226,6 +227,7 @@ async def start_testbed(
                 for name, link in links.items()
             },
             start_paused=True,
+            worker_process_count=options.worker_processes,
             commit_interval_s=options.commit_interval or choose_commit_interval(partition_count),
         ) as cluster,
         mount_disk_images(cluster, getattr(options, "faults", ())) as disks,

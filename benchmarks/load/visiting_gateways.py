@@ -6,11 +6,12 @@ from pathlib import Path
 
 import numpy as np
 
-from joulefed.client.gateway import GatewayClient
+from joulefed.client.gateway import GatewayClient, RequestRejectedError
 from joulefed.config import load_config
+from joulefed.errors import JoulefedError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.protocol.messages import CheckIn, CheckIns, GatewayProfile, SensorProfile
-from joulefed.protocol.outcomes import Mode
+from joulefed.protocol.outcomes import ErrorCode, Mode
 from load.updates import NormalUpdates
 from tests.support.scripted_gateway import ScriptedGateway
 
@@ -74,6 +75,17 @@ class VisitingGateway:
             sensors = await self._report_sensors(sensors)
             await asyncio.sleep(POLL_INTERVAL_S)
         await gateway.wait_for_status(lambda status: status.phase.has_ended)
+
+    async def require_refusal(self) -> None:
+        try:
+            await self._connect()
+        except RequestRejectedError as error:
+            if error.code is not ErrorCode.FORBIDDEN:
+                raise
+        else:
+            raise JoulefedError(f"the revoked gateway of {get_farm_id(self._index)} was served")
+        finally:
+            await self._gateway.client.close()
 
     async def disconnect(self) -> None:
         if self._gateway is not None:

@@ -12,6 +12,7 @@ from joulefed.audit.log_checks import ExpiredPayloadError
 from joulefed.client.operator import OperatorClient
 from joulefed.coordinator.log.formats import AcceptedBatch, PlanEntry
 from joulefed.coordinator.log.records import Head, encode_stored
+from joulefed.coordinator.log.replay import read_segment_run
 from joulefed.coordinator.state.exclusions import end_quarantine, start_exclusions
 from joulefed.coordinator.state.outcomes import summarize_round
 from joulefed.coordinator.state.segments import build_registration
@@ -20,6 +21,7 @@ from joulefed.learning.aggregation import Update, build_batch
 from joulefed.planner.types import Plan
 from joulefed.protocol.messages import Accepted, Battery, Declare, ModelDeclaration
 from joulefed.protocol.outcomes import LabelPolicy, Mode, RoundPhase
+from joulefed.storage.blobs import BlobNotFoundError
 from joulefed.storage.refs import BlobKind, BlobRef
 from tests.coordinator.state.test_model_commands import add_model
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
@@ -227,6 +229,41 @@ async def test_log_without_updates_is_not_read_again_for_every_round(monkeypatch
 
     assert await audit_log(read_blob, log.view) == auditor.AuditReport(20, 0, [], 0, 1)
     assert 0 < max(read_counts.values()) <= 3
+
+
+@pytest.mark.parametrize("lost_index", [None, 1])
+async def test_segments_of_a_round_arrive_together_and_a_lost_one_is_reported(lost_index):
+    async def read_blob(ref):
+        if ref == lost_ref:
+            raise BlobNotFoundError(ref)
+        return log.blobs[ref]
+
+    async def call_endpoint(_, query):
+        try:
+            ref = BlobRef(query.partition, BlobKind(query.kind), query.round_id, query.digest)
+            return (
+                encode_stored(await read_segment_run(read_blob, ref))
+                if query.has_predecessors
+                else await read_blob(ref)
+            )
+        except BlobNotFoundError as error:
+            raise InputError(str(error)) from error
+
+    log = start_round()
+    refs = []
+    for sensor_id in "abc":
+        log.send_request(build_constant_batch(1, 0, sensor_id))
+        refs.insert(0, log.partition.position.newest)
+    lost_ref = None if lost_index is None else refs[lost_index]
+    client = Mock(call_endpoint=AsyncMock(side_effect=call_endpoint))
+    remote = auditor.RemoteLog(client)
+    assert [await remote.read_blob(ref) for ref in refs[:lost_index]] == [
+        log.blobs[ref] for ref in refs[:lost_index]
+    ]
+    assert client.call_endpoint.await_count == 1
+    if lost_ref:
+        with pytest.raises(auditor.MissingBlobError):
+            await remote.read_blob(lost_ref)
 
 
 async def test_reads_of_different_rounds_overlap(monkeypatch):

@@ -12,7 +12,7 @@ from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.identity import Role
 from joulefed.protocol.membership import Member, Membership, MemberState, ReplicaAddress
-from joulefed.protocol.operator import FarmStatus, Fleet, GatewayLoad, ReplicaStatus
+from joulefed.protocol.operator import FarmStatus, Fleet, GatewayLoad, ReplicaStatus, RoundHistory
 from joulefed.supervisor.members.steps import begin_removal
 from tests.support.in_process_cli import run_for_json
 
@@ -58,7 +58,7 @@ async def test_client_gets_the_list_from_a_replica_that_it_knows_as_registered(d
     async def call_endpoint(_, url, *__):
         if url != build_address(2).get_worker_url(0):
             raise UnavailableError("refused")
-        return Fleet([], [])
+        return RoundHistory([])
 
     async def inspect_replicas(_, cache):
         cache.adopt_membership(build_membership(9, {2: "active"}))
@@ -68,7 +68,7 @@ async def test_client_gets_the_list_from_a_replica_that_it_knows_as_registered(d
     deployment.record_membership(build_membership(1, {1: "active", 2: "registered"}))
     config = load_client_config(deployment.write_client_bundle(Role.OPERATOR, "anna"))
     async with operator.OperatorClient(config) as client:
-        assert await client.get_fleet() == Fleet([], [])
+        assert await client.list_rounds() == []
 
 
 @pytest.mark.parametrize(("generation", "message"), [(4, "requested"), (3, "must first store")])

@@ -133,8 +133,12 @@ async def explain_round(client: OperatorClient, round_id: int) -> RoundExplanati
         usual_delay_s = statistics.median_low(delays_s.values())
         baseline_id = max(key for key, delay_s in delays_s.items() if delay_s <= usual_delay_s)
         with suppress(InputError):  # It is past retention, or precedes a restore or an upgrade.
-            baseline = (await load_round(client, baseline_id, missing_partitions)).collect_facts()
-    explanation = explain_facts(loaded.collect_facts(), baseline, usual_delay_s)
+            usual_round = await load_round(client, baseline_id, missing_partitions)
+            baseline = await asyncio.to_thread(usual_round.collect_facts)
+    # For a large fleet this takes seconds, in which the dashboard must go on answering.
+    explanation = await asyncio.to_thread(
+        lambda: explain_facts(loaded.collect_facts(), baseline, usual_delay_s)
+    )
     notes = (f" Note that {note}." for note in describe_missing_partitions(missing_partitions))
     return replace(
         explanation,

@@ -134,6 +134,7 @@ class RoundFacts(NamedTuple):
     summary: RoundSummary
     gateways: list[GatewayFacts]
     sensors: Records  # _SENSOR_DTYPE: those that were expected.
+    farms: Indexes  # By gateway: a number for its farm.
 
     def sum_by_gateway(self, values: Mask | Floats) -> Floats:
         sums: Floats = np.bincount(self.sensors["gateway"], values, len(self.gateways)).astype(float)
@@ -141,8 +142,7 @@ class RoundFacts(NamedTuple):
 
     def sum_over_farms(self, values: Mask | Floats) -> Floats:
         """Return, for each gateway, the sum of `values` over the sensors of its whole farm."""
-        farms = np.unique([gateway.farm_id for gateway in self.gateways], return_inverse=True)[1]
-        sums: Floats = np.bincount(farms, self.sum_by_gateway(values)).astype(float)[farms]
+        sums: Floats = np.bincount(self.farms, self.sum_by_gateway(values)).astype(float)[self.farms]
         return sums
 
     def compute_low_charge_fractions(self) -> Floats:
@@ -198,7 +198,8 @@ def collect_facts(
             )
             for item in sorted(registered, key=lambda item: item.index)
         ]
-    return RoundFacts(summary, gateways, np.concatenate(parts))
+    farms = np.unique([gateway.farm_id for gateway in gateways], return_inverse=True)[1]
+    return RoundFacts(summary, gateways, np.concatenate(parts), farms)
 
 
 def _collect_sensors(ledger: Ledger, round_id: int, opened_at_s: float) -> Records:
@@ -320,9 +321,7 @@ def explain_facts(
 def _find_coordinator_fault(facts: RoundFacts, due_s: float, counts: Floats) -> CoordinatorFault | None:
     if stalls := find_stalls(facts.summary, due_s):
         return stalls
-    _, first_gateways, farms = np.unique(
-        [gateway.farm_id for gateway in facts.gateways], return_index=True, return_inverse=True
-    )
+    _, first_gateways, farms = np.unique(facts.farms, return_index=True, return_inverse=True)
     partitions = np.array([gateway.partition for gateway in facts.gateways], int)[first_gateways]
     job_counts = np.bincount(farms, facts.sum_by_gateway(facts.sensors["phase"] != JobPhase.NONE))
     is_active = np.bincount(farms, facts.sum_by_gateway(np.ones(len(facts.sensors)))) > 0
@@ -568,13 +567,16 @@ def _build_farms(facts: RoundFacts, limit_counts: Floats) -> list[FarmRound]:
     columns = map(facts.sum_by_gateway, [*masks.values(), *(rows["reason"] == reason for reason in reasons)])
     table = np.column_stack([*columns, limit_counts]).astype(int)
 
-    def sum_fields(indexes: list[int]) -> dict[str, Any]:
-        values = table[indexes].sum(axis=0).tolist()
-        sit_outs, limits = zip(reasons, values[len(masks) :], strict=False), values[-len(_LIMITS) :]
+    farm_table = np.zeros_like(table)
+    np.add.at(farm_table, facts.farms, table)
+    names = [reason.name.lower() for reason in reasons]
+
+    def build_fields(values: list[int]) -> dict[str, Any]:
+        sit_outs, limits = zip(names, values[len(masks) :], strict=False), values[-len(_LIMITS) :]
         counts = dict(zip(masks, values, strict=False))
         return dict(
             counts,
-            sit_out_counts={reason.name.lower(): count for reason, count in sit_outs if count},
+            sit_out_counts={name: count for name, count in sit_outs if count},
             limit=_LIMITS[limits.index(max(limits))]
             if max(limits) > SPARE_JOB_FRACTION * counts["job_count"]
             else None,
@@ -585,10 +587,14 @@ def _build_farms(facts: RoundFacts, limit_counts: Floats) -> list[FarmRound]:
     for index, gateway in enumerate(facts.gateways):
         by_farm[gateway.farm_id].append(index)
     gateways = [
-        GatewayRound(gateway.gateway_id, gateway.capacity, **sum_fields([index]))
+        GatewayRound(gateway.gateway_id, gateway.capacity, **build_fields(table[index].tolist()))
         for index, gateway in enumerate(facts.gateways)
     ]
     return [
-        FarmRound(farm_id, [gateways[index] for index in indexes], **sum_fields(indexes))
+        FarmRound(
+            farm_id,
+            [gateways[index] for index in indexes],
+            **build_fields(farm_table[facts.farms[indexes[0]]].tolist()),
+        )
         for farm_id, indexes in by_farm.items()
     ]

@@ -5,6 +5,7 @@ import multiprocessing
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from itertools import pairwise
 
 import msgspec
@@ -26,7 +27,7 @@ from joulefed.protocol.operator import BlobQuery, Parameters
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.runtime.limits import count_cores
 from joulefed.storage.blobs import compute_digest
-from joulefed.storage.refs import PAYLOAD_KINDS, BlobRef
+from joulefed.storage.refs import PAYLOAD_KINDS, BlobKind, BlobRef
 
 TIMEOUT_S = 30.0
 MIN_PARALLEL_CHECK_IN_COUNT = 200_000  # A shorter log takes less time than starting processes.
@@ -77,11 +78,21 @@ class RemoteLog:
 
     def __init__(self, client: OperatorClient) -> None:
         self._client = client
+        self._unread_segments: dict[str, bytes] = {}  # By digest. They arrived with a later one.
 
     async def read_view(self) -> View:
         return decode_stored(await self._client.call_endpoint(endpoints.METADATA, Parameters()), View)
 
     async def read_blob(self, ref: BlobRef) -> bytes:
+        """A log links backwards, so a segment is fetched with its predecessors, which saves round trips."""
+        if ref.kind is BlobKind.SEGMENT and ref.digest not in self._unread_segments:
+            with suppress(InputError):  # It is missing, or the replicas precede release 0.5.0.
+                query = replace(BlobQuery(*astuple(ref)), has_predecessors=True)
+                reply = await self._client.call_endpoint(endpoints.BLOB, query)
+                for segment in msgspec.msgpack.decode(reply, type=list[bytes]):
+                    self._unread_segments[compute_digest(segment)] = segment
+        if ref.digest in self._unread_segments:
+            return self._unread_segments.pop(ref.digest)
         try:
             data = await self._client.call_endpoint(endpoints.BLOB, BlobQuery(*astuple(ref)))
         except InputError as error:

@@ -31,9 +31,13 @@ def call_cluster(
                 await access.resend_revocations(config_path, config)
             return await operation(client)
 
+    async def store_result() -> None:
+        results.append(await run_operation())  # `asyncio.run` spends seconds on the `repr` of a large result.
+
     config = load_client_config(config_path)
+    results: list[ResultT] = []
     try:
-        result = asyncio.run(run_operation())
+        asyncio.run(store_result())
     except UnavailableError as error:
         from joulefed.gateway.certificate import (
             find_certificate_fault,  # Its imports would slow each command.
@@ -43,7 +47,7 @@ def call_cluster(
             raise UnavailableError(f"this client's {fault.error}: {fault.fix}") from error
         raise
     _send_pending_revocations(config_path, config)
-    return result
+    return results[0]
 
 
 def _send_pending_revocations(config_path: Path, config: ClientConfig) -> None:

@@ -3,7 +3,7 @@
 import asyncio
 import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -23,6 +23,7 @@ LOOPBACK_NAMES = (HOST, "localhost", "::1")
 STATIC_DIRECTORY = Path(__file__).with_name("static")
 HISTORY_ROUND_COUNT = 96
 QUERY_TIMEOUT_S = 8.0
+ROUND_WAIT_S = 2.0  # A large fleet's round takes longer to read, so the page asks again.
 MAX_EXPLANATION_COUNT = 2  # In memory.
 MAX_URL_BYTES = 2**21  # It names every farm with a warning.
 RESPONSE_HEADERS = {
@@ -87,7 +88,9 @@ def _create_application(client: OperatorClient, losses: Mapping[int, float] | No
         explanations[round_id] = query
         if len(explanations) > MAX_EXPLANATION_COUNT:
             del explanations[next(iter(explanations))]
-        return select_round_page(await query.get_result(), offset)
+        with suppress(TimeoutError):
+            return select_round_page(await asyncio.wait_for(query.get_result(), ROUND_WAIT_S), offset)
+        return {"explanation": {"summary": f"Reading round {round_id}…"}}
 
     async def cancel_queries(_: web.Application) -> None:
         farms.cancel_query()

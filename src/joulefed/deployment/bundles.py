@@ -4,7 +4,8 @@ A bundle is a directory with a configuration, a certificate and its key. It work
 """
 
 import shutil
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any, Self
@@ -34,7 +35,7 @@ from joulefed.deployment.service_files import (
 from joulefed.deployment.specification import ClusterSpecification
 from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import GatewayConfig
-from joulefed.membership_cache import MembershipCache
+from joulefed.membership_cache import CACHE_FILE_NAME, MembershipCache
 from joulefed.protocol.codec import select_farm_members
 from joulefed.protocol.identity import Role
 from joulefed.protocol.membership import Membership, MemberState
@@ -139,9 +140,15 @@ class Deployment:
             bundles.append(GatewayBundle(config.farm_id, config.gateway_id, path, needs_certificate))
         return bundles
 
-    def list_gateways(self, is_revoked: bool = False) -> list[GatewayConfig]:
-        """Return the configuration of each gateway whose revocation state is `is_revoked`."""
-        paths = sorted(self.directory.glob("gateways/*/*/gateway.toml"))
+    def list_gateways(
+        self, is_revoked: bool = False, farm_ids: Iterable[str] | None = None
+    ) -> list[GatewayConfig]:
+        """Return the gateways of `farm_ids`, or of all farms, whose revocation state is `is_revoked`."""
+        root = self.directory / "gateways"
+        directories = (
+            root.glob("*") if farm_ids is None else (root / encode_file_name(item) for item in farm_ids)
+        )
+        paths = sorted(path for directory in directories for path in directory.glob("*/gateway.toml"))
         return [
             load_config(path, GatewayConfig)
             for path in paths
@@ -194,15 +201,28 @@ class Deployment:
         for pattern in ("replicas/*/replica.toml", "clients/*/client.toml"):
             for path in self.directory.glob(pattern):
                 MembershipCache(load_config(path, AnyConfig)).adopt_membership(membership)
+        self._update_gateway_lists(membership)
+        update_prometheus_targets(self.get_client_config_path(MONITORING_NAME).parent, membership)
+
+    def _update_gateway_lists(self, membership: Membership) -> None:
+        """Skip the bundles that know a replica, from which their gateways learn the list."""
         addresses = {member.address for member in membership.all_members}
-        for path in self.directory.glob("gateways/*/*/gateway.toml"):
-            cache = MembershipCache(load_config(path, AnyConfig))
+        usable_contents = set()  # Of the bundles' list files. Thousands are equal, and parsing is slow.
+        for directory in self.directory.glob("gateways/*/*"):
+            content = None
+            with suppress(OSError):
+                content = (directory / CACHE_FILE_NAME).read_bytes()
+            path = directory / "gateway.toml"
+            if content in usable_contents or not path.exists():
+                continue
+            config = load_config(path, AnyConfig)
+            cache = MembershipCache(config)
             known = cache.membership
-            # There may be thousands of gateways, and each learns the list from any replica that it knows.
             awaits_member = known.select_names(MemberState.REGISTERED) and not membership.groups
             if awaits_member or addresses.isdisjoint(known.addresses):
                 cache.adopt_membership(select_farm_members(membership, load_config(path, ConfigKind).farm_id))
-        update_prometheus_targets(self.get_client_config_path(MONITORING_NAME).parent, membership)
+            elif content is not None and known != config.seed_membership:  # The list is that of the file.
+                usable_contents.add(content)
 
     def write_added_replica_bundle(self, address: ReplicaAddress, membership: Membership) -> None:
         """Write the bundle unless it exists, with the settings in the bundle of the oldest replica."""

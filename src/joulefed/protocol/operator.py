@@ -141,6 +141,8 @@ class BlobQuery(Parameters, frozen=True):
     kind: Name
     round_id: Counter
     digest: Annotated[str, Meta(pattern="^[0-9a-f]{64}$", max_length=64)]
+    # The reply is then a MessagePack array: this segment, and some of those before it in its round.
+    has_predecessors: bool = False
 
 
 class Resumption(Parameters, frozen=True):

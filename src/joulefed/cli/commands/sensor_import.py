@@ -20,6 +20,7 @@ from joulefed.deployment.sensors.sensor_rows import Inventory
 from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.protocol.identity import Role
 from joulefed.runtime.locks import lock_directory
 from joulefed.sensor.config import GatewayAddress
 
@@ -55,20 +56,24 @@ def run_command(
     as_json: JsonOption = False,
 ) -> None:
     """Issue keys and model slices to the sensors of one farm or of all. Repeating it keeps both."""
-    gateways = _load_gateways(config, cluster)
+    if bool(config) == bool(cluster):
+        raise InputError("pass either --config or --cluster")
     if cluster and key_generation is not None:
         raise InputError("--key-generation describes one gateway: pass --config")
-    with translate_errors(ValueError, "--gateway-uri"):
-        uri = None if gateway_uri is None else GatewayAddress(gateways[0].gateway_id, gateway_uri).uri
     notes: list[str] = []
     inventory = Inventory(file, notes)
+    gateways = _load_gateways(config, cluster, inventory)
+    with translate_errors(ValueError, "--gateway-uri"):
+        uri = None if gateway_uri is None else GatewayAddress(gateways[0].gateway_id, gateway_uri).uri
     farm_rows = inventory.group_rows({gateway.farm_id for gateway in gateways})
     for row_indexes in farm_rows.values():  # A bad cell is refused before any farm changes.
         inventory.parse_rows(row_indexes, (), ())
     gateways = [gateway for gateway in gateways if gateway.farm_id in farm_rows]
     if uri and len(gateways) > len(farm_rows):
         raise InputError("--gateway-uri cannot describe several gateways of one farm: pass --config")
-    revoked_gateways = Deployment(cluster).list_gateways(is_revoked=True) if cluster else []
+    revoked_gateways = (
+        Deployment(cluster).list_gateways(is_revoked=True, farm_ids=farm_rows) if cluster else []
+    )
     new_counts = dict.fromkeys(farm_rows, 0)
     with suppress(OSError):  # The lock needs the directory. Writing a sensor's file reports the error.
         sensor_directory.mkdir(parents=True, exist_ok=True)
@@ -101,11 +106,14 @@ def run_command(
         print("The file has no column plot_id, so each new sensor is a plot of its own.")
 
 
-def _load_gateways(config: Path | None, cluster: Path | None) -> list[GatewayConfig]:
-    if config and not cluster:
+def _load_gateways(config: Path | None, cluster: Path | None, inventory: Inventory) -> list[GatewayConfig]:
+    """Of a cluster, load only the bundles of the inventory's farms."""
+    if config:
         return [load_config(config, GatewayConfig)]
-    if config or not cluster:
-        raise InputError("pass either --config or --cluster")
-    if not (gateways := Deployment(cluster).list_gateways()):
-        raise InputError(f"{cluster} has no gateway: run `joulefed gateway enroll` first")
+    assert cluster is not None
+    deployment = Deployment(cluster)
+    farm_ids = {group[0].farm_id for group in deployment.authority.group_unrevoked_by_key(Role.GATEWAY)}
+    gateways = deployment.list_gateways(farm_ids=inventory.group_rows(farm_ids)) if farm_ids else []
+    if not gateways:
+        raise InputError(f"{cluster} has no gateway for these sensors: run `joulefed gateway enroll` first")
     return gateways

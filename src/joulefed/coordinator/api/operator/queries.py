@@ -11,6 +11,7 @@ from joulefed.coordinator.api import metrics
 from joulefed.coordinator.log import history
 from joulefed.coordinator.log.formats import RoundRecord
 from joulefed.coordinator.log.records import GatewaySerials, View, encode_stored
+from joulefed.coordinator.log.replay import read_segment_run
 from joulefed.coordinator.log.round_ledgers import read_round_ledger
 from joulefed.coordinator.state import inspection
 from joulefed.coordinator.state.batteries import list_batteries
@@ -295,10 +296,13 @@ class Queries:
         is_name_valid = FILE_NAME_PATTERN.fullmatch(f"{query.kind}.{query.digest}")
         if not is_name_valid or query.partition >= len(self._tracker.view.heads):
             raise InputError(f"no blob has kind={query.kind!r} and partition={query.partition}")
+        ref = BlobRef(query.partition, BlobKind(query.kind), query.round_id, query.digest)
+        if query.has_predecessors and ref.kind is not BlobKind.SEGMENT:
+            raise InputError(f"has_predecessors requires kind='segment', not {query.kind!r}")
         try:
-            return await self._read_blob(
-                BlobRef(query.partition, BlobKind(query.kind), query.round_id, query.digest)
-            )
+            if query.has_predecessors:
+                return msgspec.msgpack.encode(await read_segment_run(self._read_blob, ref))
+            return await self._read_blob(ref)
         except BlobNotFoundError as error:
             raise InputError(str(error)) from error
 
