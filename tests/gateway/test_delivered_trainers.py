@@ -12,17 +12,18 @@ from msgspec.structs import replace
 from joulefed.deployment.certificates import Authority
 from joulefed.deployment.trainer_packages import sign_package
 from joulefed.gateway.forecast.forecaster import FarmForecaster
-from joulefed.gateway.jobs import delivered_code, model_set
+from joulefed.gateway.jobs import delivered_code, model_set, model_trainers
 from joulefed.gateway.store.package_serials import FILE_NAMES
 from joulefed.isolation.sandbox import Sandbox
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.identity import Role
 from joulefed.protocol.messages import FetchPackage
 from joulefed.protocol.models import ModelFault
+from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.sensor_messages import JobState
 from joulefed.protocol.settings import ModelSettings
 from tests.gateway.test_several_models import get_mean_update, run_offload, wait_for_fault
-from tests.support.added_models import create_entry, wait_until_trainable
+from tests.support.added_models import create_entry, find_declaration, wait_until_trainable
 from tests.support.gateway_farm import create_readings
 from tests.support.packages import TRAINER_NAME, create_trainer_wheel, create_wheel
 from tests.support.waiting import wait_until
@@ -209,6 +210,27 @@ async def test_unapproved_package_with_the_same_name_does_not_replace_running_co
     await wait_for_fault(farm, 2, ModelFault.TRAINER_NOT_APPROVED)
     new_trainer = gateway.models.added[1].trainer.private_trainer  # It has no process yet.
     assert new_trainer.initialize_weights().mean() == 0.5
+
+
+async def test_model_that_becomes_ready_during_a_round_starts_after_it(
+    farm, set_models, publish_wheel, monkeypatch
+):
+    gateway = await farm.start_gateway(core_count=1)
+    farm.coordinator.update_status(round_id=2)
+    is_loaded = asyncio.Event()
+    start_processes = model_trainers._start_processes
+
+    async def record_start(*arguments):
+        await start_processes(*arguments)
+        is_loaded.set()
+
+    monkeypatch.setattr(model_trainers, "_start_processes", record_start)
+    set_models(publish_wheel())
+    await is_loaded.wait()
+    assert await run_offload(farm, "a", 0, round_id=2) is JobState.SAVED
+    assert find_declaration(farm, 1) is None and gateway.models.is_starting(1)
+    farm.coordinator.update_status(phase=RoundPhase.PUBLISHED)
+    await wait_until_trainable(farm, 1)
 
 
 async def test_each_cause_leaves_as_a_fixed_code(farm, set_models, publish_wheel):

@@ -37,6 +37,7 @@ from joulefed.runtime.tasks import wait_for_first
 MIN_RETRY_DELAY_S = 2.0
 MAX_RETRY_DELAY_S = 300.0
 FETCH_NOTICE_DELAY_S = 2.0  # A shorter download is not worth a declaration.
+MIN_START_LEAD_S = 1.0  # Before a round's opening, for the declaration.
 # Rounds without jobs after a model's jobs have failed. Each try costs its sensors' energy, so this doubles.
 MIN_SUSPENDED_ROUND_COUNT = 2
 MAX_SUSPENDED_ROUND_COUNT = 96
@@ -55,6 +56,7 @@ class ModelSet:
         self.added: dict[int, ModelRunner] = {}  # By model id: those that have loaded their trainers.
         self.errors: dict[str, ModelFaultError] = {}  # By model name.
         self._services = services
+        self._first_round_id = math.inf  # At this run's first declaration.
         services.delivery.on_sealed = self._declare_obstacles
 
     def list_runners(self) -> list[ModelRunner]:
@@ -96,6 +98,7 @@ class ModelSet:
         running: dict[tuple[ModelConfig, SignedPackage | None], asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.catalog.follow_revisions())
+            tasks.create_task(self._record_first_round())
             while True:
                 catalog = self.catalog.catalog
                 entries = {
@@ -113,6 +116,21 @@ class ModelSet:
                     running[key] = tasks.create_task(run)
                 while self.catalog.catalog is catalog:
                     await self._services.rounds.changes.wait_for_change(math.inf)
+
+    async def _record_first_round(self) -> None:
+        await self._services.declarer.is_declared.wait()
+        self._first_round_id = self._services.rounds.status.round_id
+
+    async def _wait_between_rounds(self) -> None:
+        """A model that joined a round late would get too few jobs for its quorum, and waste their energy.
+
+        After a restart, the round in progress may already have jobs for it.
+        """
+        rounds = self._services.rounds
+        round_id = rounds.status.round_id
+        if round_id > self._first_round_id and rounds.get_time_to_opening() < MIN_START_LEAD_S:
+            while rounds.is_open(round_id):
+                await rounds.changes.wait_for_change(MIN_RETRY_DELAY_S)
 
     def _list_entries(self) -> dict[int, CatalogEntry]:
         """Return the models that the farm needs, by id."""
@@ -175,6 +193,7 @@ class ModelSet:
         config = view.config
         channel_names = self._services.readings.channel_names
         async with open_trainer(self._services.config, config.settings, code, channel_names) as trainer:
+            await self._wait_between_rounds()
             with suppress(OSError):  # Versions then stay in memory.
                 config.directory.mkdir(parents=True, exist_ok=True)
             runner = ModelRunner(self._services, view, trainer, declared)
