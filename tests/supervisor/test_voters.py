@@ -51,10 +51,10 @@ class Cluster:
         address = address or self.create_address(self.zones[name])
         self.begin_change(moves.replace_replica(self.membership, name, address), name)
 
-    def take_steps(self):
+    def take_steps(self, is_between_rounds=True):
         """Return the number of active voters after each step."""
         counts = []
-        while following := mover.choose_next_step(self.membership, self.get_reports(), True):
+        while following := mover.choose_next_step(self.membership, self.get_reports(), is_between_rounds):
             assert not (following.changing_member and any(move.is_copying for move in following.moves))
             self.membership = following
             counts.append(len(following.owner_names))
@@ -142,6 +142,21 @@ def test_a_replica_restarts_as_a_voter_only_with_etcd_and_a_ready_group():
     cluster.dead_names = set()
     cluster.take_steps()
     cluster.check_spread()
+
+
+def test_during_a_round_only_a_dead_voter_leaves():
+    cluster = Cluster("abcabca")
+    cluster.begin_change(moves.remove_spare(cluster.membership, "r6"), "r6")
+    assert not cluster.take_steps(is_between_rounds=False)
+    while not cluster.membership.select_names(MemberState.DRAINING):
+        cluster.membership = mover.choose_next_step(cluster.membership, cluster.get_reports(), True)
+    assert not cluster.take_steps(is_between_rounds=False)
+
+    cluster = Cluster("abcabc")
+    cluster.dead_names = {"r0"}
+    cluster.replace_replica("r0")
+    assert cluster.take_steps(is_between_rounds=False)[-1] == 4
+    assert cluster.membership.moves[0].is_copying
 
 
 def test_a_spare_is_added_and_removed_but_a_replica_of_a_group_is_not():

@@ -32,7 +32,7 @@ def choose_next_step(
     membership: Membership, reports: Reports, may_change_owners: bool, has_source_restarted: bool = False
 ) -> Membership | None:
     """Return the next generation, if it is due. A failed voter leaves first, and the others change last."""
-    following = voters.choose_urgent_step(membership, reports)
+    following = voters.choose_urgent_step(membership, reports, may_change_owners)
     following = following or moves.choose_next_step(
         membership, reports, may_change_owners, has_source_restarted
     )

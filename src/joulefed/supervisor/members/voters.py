@@ -99,8 +99,11 @@ def plan_voters(
     return replace(following, planned_voters=frozenset() if is_unchanged else frozenset(names))
 
 
-def choose_urgent_step(membership: Membership, reports: Reports) -> Membership | None:
-    """Return the next generation if it goes on with a change, or begins the removal of a failed voter."""
+def choose_urgent_step(membership: Membership, reports: Reports, may_restart: bool) -> Membership | None:
+    """Return the next generation if it goes on with a change, or begins the removal of a failed voter.
+
+    The end of a removal restarts that replica, or else every etcd member, so it needs `may_restart`.
+    """
     changing = membership.changing_member
     ready_names = select_copied(reports, 0)
     if membership.moves and membership.moves[0].is_copying:
@@ -114,7 +117,11 @@ def choose_urgent_step(membership: Membership, reports: Reports) -> Membership |
             following = _begin_removal(membership, member.name, reports)
             if following is not None:
                 return following
-    return steps.choose_next_step(membership, reports)
+    following = steps.choose_next_step(membership, reports)
+    if following and changing and changing.name in following.select_names(MemberState.REMOVING):
+        is_failed_in_group = changing.name not in ready_names and membership.list_group_peers(changing.name)
+        return following if may_restart or is_failed_in_group else None
+    return following
 
 
 def choose_planned_step(membership: Membership, reports: Reports) -> Membership | None:
