@@ -26,7 +26,7 @@ def check_liveness(evidence: Evidence) -> Iterator[Violation]:
     for outcome in history.rounds:
         has_part = bool(outcome.models and outcome.models[0].phase) and not _is_retired_in(history, outcome)
         part = outcome.models[0] if has_part else outcome
-        if part.phase != RoundPhase.ABANDONED:
+        if part.phase != RoundPhase.ABANDONED or part.update_count >= part.quorum:  # See `check_quorums`.
             continue
         interval = _find_interval(history, outcome)
         if interval is None and outcome.phase == RoundPhase.PUBLISHED:
