@@ -2,7 +2,10 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.history import SKIP_INTERVAL, find_record
+from joulefed.coordinator.log.records import Head, LogPosition
 from joulefed.coordinator.state import rounds
+from joulefed.planner.types import ModelForecast, PartitionForecast
+from tests.audit.test_auditor import start_round_of_two_models
 from tests.support.memory_log import MemoryLog, start_round
 from tests.support.messages import build_check_ins, build_constant_batch
 
@@ -71,3 +74,15 @@ async def test_announcement_after_a_late_close_awaits_the_forecast_that_can_lowe
     assert rounds.is_announcement_due(outdated, 903.0)  # A stalled partition stops no round.
     assert rounds.is_announcement_due(log.view, 900.0)
     assert (rounds.open_round(log.view, 900.0, 0.0).quorum == 8) == (min_quorum == 8)
+
+
+@pytest.mark.parametrize(("missed_round_count", "is_complete"), [(1, False), (2, True)])
+def test_model_without_its_quorum_does_not_wait_for_a_lost_partition(missed_round_count, is_complete):
+    """Model 0 has its quorum, and the live partition has no sensor left for the other model."""
+    view = start_round_of_two_models(update_count=1).view
+    round_id = view.round.round_id
+    exhausted = ModelForecast(possible_count=0, joint_count=0, joint_offload_count=0)
+    live = replace(view.heads[0], forecast=PartitionForecast(round_id, farm_count=1, models=(exhausted,) * 2))
+    position = LogPosition(round_id=round_id - missed_round_count)
+    silent = Head(position=position, forecast=PartitionForecast(position.round_id, farm_count=1))
+    assert rounds.is_complete(replace(view, heads=[live, silent])) == is_complete

@@ -100,9 +100,10 @@ def is_complete(view: View) -> bool:
         return False
     models = view.round.build_spec().list_models()
     update_counts = [model.quorum - missing_counts[model.model_id] for model in models]
-    return is_round_complete(
-        view.round.round_id, models, update_counts, [head.forecast for head in view.heads]
-    )
+    round_id = view.round.round_id
+    # A partition that has missed a whole round is in a lost group. Every round would wait for its forecast.
+    forecasts = [head.forecast for head in view.heads if head.position.round_id >= round_id - 1]
+    return is_round_complete(round_id, models, update_counts, forecasts)
 
 
 def has_quorum(view: View, model_id: int = DEFAULT_MODEL_ID) -> bool:
