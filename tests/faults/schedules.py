@@ -44,7 +44,9 @@ class Schedule(msgspec.Struct, frozen=True):
 QUICK_SETUP = Setup(deadline_s=3000.0, fleet=FleetShape(sensor_count=160, farm_count=5))
 SINGLE_UPDATE_SUMS_BYTES = 4096  # As `max_inline_sums_bytes`, it mixes staged and inline batches.
 
-RESTORE_KINDS = {function.__name__ for function in RESTORES} | {"restore_voters", "restore_during_move"}
+RESTORE_KINDS = {function.__name__ for function in RESTORES} | {
+    kind for kind in GROUP_KINDS if kind.startswith("restore_")
+}
 _COMMON_TRIGGERS = [trigger for trigger in Trigger if trigger is not Trigger.BATCH_WRITTEN]
 _ROUND_TRIGGERS = (Trigger.ANNOUNCED, Trigger.WAKE_STORM, Trigger.UPLOAD_PEAK)
 _STAGING_KINDS = (
@@ -194,7 +196,7 @@ def create_schedule(seed: int, chosen_kinds: list[str] | None = None, replica_co
 def create_group_schedule(seed: int, chosen_kinds: list[str] | None, replica_count: int) -> Schedule:
     """Two kinds of `GROUP_KINDS`, which the seeds take in turn, precede three other faults.
 
-    With `chosen_kinds`, the schedule has only those, in their order.
+    In every seventh, the last group is added first. With `chosen_kinds`, it has only those, in their order.
     """
     generator = random.Random(f"{seed}/groups")
     setup = Setup(
@@ -230,6 +232,9 @@ def create_group_schedule(seed: int, chosen_kinds: list[str] | None, replica_cou
     kinds = [GROUP_KINDS[seed % len(GROUP_KINDS)], generator.choice(GROUP_KINDS[:3])]
     # The changes come last, because the other kinds choose among the first groups.
     kinds.sort(key=GROUP_KINDS.index)
+    if seed % 7 == 6:
+        setup = replace(setup, replica_count=replica_count - 3)
+        kinds.insert(0, "add_group")
     return Schedule(setup, [*map(create_step, kinds), *steps], recovers_without_operator=False)
 
 

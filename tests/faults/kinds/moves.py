@@ -3,13 +3,14 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
 from functools import partial
 
 from msgspec.structs import replace
 
 from joulefed.config import get_seed_fields
 from joulefed.membership_cache import MembershipCache
-from joulefed.protocol.membership import Membership, Move
+from joulefed.protocol.membership import Membership
 from joulefed.storage.blobs import list_stored_partitions
 from tests.faults.harness import describe_partitions, retry_until_available
 from tests.faults.injection.network import MAX_PARTITION_COUNT, Flow, Rule
@@ -19,16 +20,17 @@ from tests.faults.kinds.fault import Fault
 from tests.faults.kinds.processes import kill_at_once
 
 _POLL_INTERVAL_S = 0.05
+_COPYING = "copying"
 
-# Injects a fault at a step of the move, whose source and target have the given replicas. None is a dead one.
-Interruption = Callable[[Fault, Move, list[Replica | None]], Awaitable[None]]
-
-
-async def _crash_or_stall(fault: Fault, move: Move, replicas: list[Replica | None]) -> None:
-    await members.interrupt_change(fault, "copying" if move.is_copying else "preparing", *replicas)
+# Injects a fault at the named step, which involves the given replicas. None is a dead one.
+Interruption = Callable[[Fault, str, list[Replica | None]], Awaitable[None]]
 
 
-async def _skip_interruption(fault: Fault, move: Move, replicas: list[Replica | None]) -> None:
+async def _crash_or_stall(fault: Fault, step: str, replicas: list[Replica | None]) -> None:
+    await members.interrupt_change(fault, step, *replicas)
+
+
+async def _skip_interruption(fault: Fault, step: str, replicas: list[Replica | None]) -> None:
     pass
 
 
@@ -46,10 +48,9 @@ async def drain_group(fault: Fault, interrupt: Interruption = _crash_or_stall, n
 
 
 async def replace_replica_of_group(fault: Fault) -> None:
-    """Half of the time, a replica without etcd is dead first."""
-    harness, membership = fault.harness, fault.harness.operator.membership
-    name = _choose_replica_of_group(fault)
-    if membership.is_storage_only(name) and fault.generator.random() < 0.5:
+    """Half of the time, it is dead first."""
+    harness, name = fault.harness, _choose_replica_of_group(fault)
+    if fault.generator.random() < 0.5:
         harness.log_event(f"{name} is dead")
         harness.replicas.pop(name).kill()
     await _replace_replica(fault, name, _crash_or_stall)
@@ -93,13 +94,22 @@ async def restore_during_move(fault: Fault) -> None:
         await _overlap_copying(fault, partial(restores.restore_cluster, backup_directory=backup_directory))
 
 
+async def damage_disk_during_voter_change(fault: Fault) -> None:
+    await _overlap_voter_change(fault, _damage_disk)
+
+
+async def restore_during_voter_change(fault: Fault) -> None:
+    async with fault.harness.restore_lock:
+        backup_directory = await restores.save_backup(fault.harness)
+        await _overlap_voter_change(
+            fault, partial(restores.restore_cluster, backup_directory=backup_directory)
+        )
+
+
 async def return_replaced_replica(fault: Fault) -> None:
-    """A replica without etcd is replaced while it is paused or dead, so it returns with the earlier list."""
+    """A replica is replaced while it is paused or dead, so it returns with the earlier list."""
     harness = fault.harness
-    is_storage_only = harness.operator.membership.is_storage_only
-    if not is_storage_only(fault.target.name):
-        fault.target = next(item for item in fault.shuffle_peers() if is_storage_only(item.name))
-    replica = harness.replicas.pop(fault.target.name)
+    replica = harness.replicas.pop(_choose_replica_of_group(fault))
     state = fault.generator.choice(("paused", "paused", "dead", "damaged"))
     harness.log_event(f"{replica.name} is {state}")
     with replica.keep_paused() if state == "paused" else replica.keep_stopped():
@@ -156,18 +166,8 @@ async def _replace_replica(fault: Fault, name: str, interrupt: Interruption) -> 
 
 
 async def _overlap_copying(fault: Fault, inject_fault: Callable[[Fault], Awaitable]) -> None:
-    """Add, drain or replace, and inject the fault once, on the source or the target of the first copy."""
-    has_injected = False
-
-    async def interrupt(fault: Fault, move: Move, replicas: list[Replica | None]) -> None:
-        nonlocal has_injected
-        if move.is_copying and not has_injected:
-            has_injected = True
-            fault.target = fault.generator.choice(replicas)
-            fault.harness.log_event(f"interruption: on {fault.target.name} while {move.description}")
-            fault.harness.counts["changes.copying.overlapped"] += 1
-            await inject_fault(fault)
-
+    """Add, drain or replace, and inject the fault on the source or the target of the first copy."""
+    interrupt = _SingleInterruption(inject_fault, lambda step: step == _COPYING)
     match fault.generator.choice(("add", "drain", "drain", "replace")):
         case "add":
             await add_group(fault, interrupt)
@@ -175,7 +175,32 @@ async def _overlap_copying(fault: Fault, inject_fault: Callable[[Fault], Awaitab
             await drain_group(fault, interrupt)
         case "replace":
             await _replace_replica(fault, _choose_replica_of_group(fault), interrupt)
-    assert has_injected, "the move ended before its step `copying` was seen"
+    assert interrupt.has_injected, "the move ended before its step `copying` was seen"
+
+
+async def _overlap_voter_change(fault: Fault, inject_fault: Callable[[Fault], Awaitable]) -> None:
+    """Replace a voter, and inject the fault at a random step of that. The change may pass it unseen."""
+    membership = fault.harness.operator.membership
+    names = [name for name in membership.owner_names if membership.list_group_peers(name)]
+    interrupt = _SingleInterruption(
+        inject_fault, lambda step: step.startswith("voter_") and fault.generator.random() < 0.5
+    )
+    await _replace_replica(fault, fault.generator.choice(names), interrupt)
+
+
+@dataclass
+class _SingleInterruption:
+    inject_fault: Callable[[Fault], Awaitable]
+    is_due: Callable[[str], bool]  # For the name of a step.
+    has_injected: bool = False
+
+    async def __call__(self, fault: Fault, step: str, replicas: list[Replica | None]) -> None:
+        if not self.has_injected and self.is_due(step):
+            self.has_injected = True
+            fault.target = fault.generator.choice(replicas)
+            fault.harness.log_event(f"interruption: on {fault.target.name} at {step}")
+            fault.harness.counts[f"changes.{step}.overlapped"] += 1
+            await self.inject_fault(fault)
 
 
 async def _damage_disk(fault: Fault) -> None:
@@ -190,6 +215,15 @@ async def _damage_disk(fault: Fault) -> None:
         with replica.keep_stopped():
             await disks.replace_disk(fault, replica)
             await fault.sleep_for_duration()
+
+
+def _describe_step(membership: Membership) -> tuple[str, list[str]]:
+    """Return the name of the step in progress, and those of the replicas that it involves."""
+    if changing := membership.changing_member:
+        return f"voter_{changing.state}", [changing.name, *membership.owner_names[:2]]
+    move = membership.moves[0]
+    names = [item.name for item in membership.select_partition(move.partitions[0]).members]
+    return _COPYING if move.is_copying else "preparing", names
 
 
 async def _run_change(
@@ -212,10 +246,11 @@ async def _run_change(
         replica.start()
     generation = 0
     while (membership := await retry_until_available(harness.operator.get_membership)).is_changing_groups:
-        if membership.generation > generation and membership.moves:
-            generation, move = membership.generation, membership.moves[0]
-            names = [item.name for item in membership.select_partition(move.partitions[0]).members]
-            await interrupt(fault, move, [harness.replicas.get(name) for name in names])
+        if membership.generation > generation and (membership.moves or membership.changing_member):
+            generation = membership.generation
+            step, names = _describe_step(membership)
+            names += [item.name for item in membership.all_members if item.name not in harness.replicas]
+            await interrupt(fault, step, [harness.replicas.get(name) for name in names])
         await asyncio.sleep(_POLL_INTERVAL_S)
     harness.history.member_lists.append(change := describe_partitions(membership, requested_at_s))
     await members.complete_change(fault, change)
@@ -238,6 +273,8 @@ FAULT_KINDS = (
     lose_zone_during_move,
     damage_disk_during_move,
     restore_during_move,
+    damage_disk_during_voter_change,
+    restore_during_voter_change,
     return_replaced_replica,
     return_drained_group,
 )
