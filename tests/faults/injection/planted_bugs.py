@@ -112,6 +112,10 @@ def skip_copying_for_new_members() -> None:
     async def copy_for_new_list(original, store):
         pass
 
+    @wrap_method(Repairer)
+    async def hand_over_blobs(original, *arguments):
+        pass  # After a move, this would repair the bug.
+
     _disable_repair()
 
 
