@@ -20,9 +20,8 @@ from joulefed.protocol.settings import RoundSettings
 from quality.farm_processes import import_observations, start_gateway, wait_for_rounds
 from quality.plots import BLOCKS, SCOUTED_DAYS, TRAINER, PlotFleet, invert_labels, list_evidence
 
-FARM_COUNT = 20
 PLOTS_PER_FARM = 8
-BAD_FARM_COUNT = 15
+BAD_FARM_FRACTION = 0.75
 HISTORY_DAY_COUNT = 48
 
 
@@ -33,9 +32,13 @@ def list_named_farms(rounds: list[RoundSummary]) -> list[str]:
 
 
 class Experiment:
-    def __init__(self, cluster: LocalCluster, operator: OperatorClient, seed: int, stack: ExitStack) -> None:
+    def __init__(
+        self, cluster: LocalCluster, operator: OperatorClient, options: argparse.Namespace, stack: ExitStack
+    ) -> None:
         self._operator = operator
-        self._fleet = PlotFleet(FARM_COUNT, PLOTS_PER_FARM, seed)
+        self._round_count = options.rounds
+        self._bad_farm_count = int(BAD_FARM_FRACTION * options.farms)
+        self._fleet = PlotFleet(options.farms, PLOTS_PER_FARM, options.seed)
         self._honest = self._fleet.generate_examples(SCOUTED_DAYS)
         self._inverted = list(map(invert_labels, self._honest))
         self._day_count = 0
@@ -45,11 +48,11 @@ class Experiment:
         ]
 
     async def run_honest_farms(self) -> dict:
-        """Train on the history, then run 96 rounds with a new day of observations before every fourth."""
+        """Train on the history, then run four phases with a new day of observations every 4 rounds."""
         self._import_days(HISTORY_DAY_COUNT)
-        await wait_for_rounds(self._operator, 24)
+        await wait_for_rounds(self._operator, self._round_count)
         rounds = []
-        for _ in range(24):
+        for _ in range(self._round_count):
             self._import_days(1)
             rounds += await wait_for_rounds(self._operator, 4)
         quality = rounds[-4].quality
@@ -68,13 +71,13 @@ class Experiment:
             observation_count += PLOTS_PER_FARM
             named = list_named_farms(await wait_for_rounds(self._operator, 3))
         import_observations(self._gateways[0], self._inverted, slice(self._day_count))
-        last_round = (await wait_for_rounds(self._operator, 16))[0]
+        last_round = (await wait_for_rounds(self._operator, 2 * self._round_count // 3))[0]
         _, loss_during = await self._measure_shared_loss()
         await self._operator.quarantine_farm("farm0")
         await self._operator.pause()  # These rounds leave no idle time for a rollback.
         await self._operator.roll_back_model(version)
         await self._operator.resume(0.0)
-        await wait_for_rounds(self._operator, 16)
+        await wait_for_rounds(self._operator, 2 * self._round_count // 3)
         return {
             "named_farms": named,
             "observations_until_named": observation_count,
@@ -91,9 +94,9 @@ class Experiment:
     async def run_mostly_bad_farms(self) -> dict:
         await self._operator.release_farm("farm0")
         before = self._measure_forecast_losses()
-        for config in self._gateways[:BAD_FARM_COUNT]:
+        for config in self._gateways[: self._bad_farm_count]:
             import_observations(config, self._inverted, slice(self._day_count))
-        await wait_for_rounds(self._operator, 24)
+        await wait_for_rounds(self._operator, self._round_count)
         after = self._measure_forecast_losses()
         return {
             "shared_loss_with_most_farms_bad": (await self._measure_shared_loss())[1],
@@ -122,7 +125,9 @@ class Experiment:
             for readings, observations in self._honest
         ]
         losses = []
-        for config, plots in list(zip(self._gateways, self._fleet.farms, strict=True))[BAD_FARM_COUNT:]:
+        for config, plots in list(zip(self._gateways, self._fleet.farms, strict=True))[
+            self._bad_farm_count :
+        ]:
             served = load_versions(config.data_directory, config.model).served
             losses.append(
                 self._fleet.compute_loss(fit_model(TRAINER, served, list_evidence(scouted, plots)), plots)
@@ -130,15 +135,20 @@ class Experiment:
         return np.array(losses)
 
 
-async def run_experiment(directory: Path, seed: int, period_s: float) -> None:
+async def run_experiment(directory: Path, options: argparse.Namespace) -> None:
+    seed = options.seed
+    period_s = options.period_s
     settings = RoundSettings(
-        quorum=FARM_COUNT * PLOTS_PER_FARM // 4, period_s=period_s, deadline_s=period_s, batch_interval_s=0.02
+        quorum=options.farms * PLOTS_PER_FARM // 4,
+        period_s=period_s,
+        deadline_s=period_s,
+        batch_interval_s=0.02,
     )
     with LocalCluster(directory, settings, partition_count=2) as cluster, ExitStack() as stack:
         cluster.start()
         async with OperatorClient(cluster.client_config) as operator:
             await operator.wait_until_ready()
-            experiment = Experiment(cluster, operator, seed, stack)
+            experiment = Experiment(cluster, operator, options, stack)
             for run_phase in (
                 experiment.run_honest_farms,
                 experiment.run_one_bad_farm,
@@ -156,10 +166,12 @@ async def run_experiment(directory: Path, seed: int, period_s: float) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=11)
+    parser.add_argument("--farms", type=int, default=20)
+    parser.add_argument("--rounds", type=int, default=24, help="of a phase; at least 8")
     parser.add_argument("--period-s", type=float, default=1.0, help="raise it on a machine with few cores")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        asyncio.run(run_experiment(Path(directory), options.seed, options.period_s))
+        asyncio.run(run_experiment(Path(directory), options))
 
 
 if __name__ == "__main__":

@@ -19,10 +19,10 @@ RETRANSMISSION_TIMEOUT_S = 0.3
 
 
 async def measure_takeovers(options: argparse.Namespace) -> dict:
-    fleet = FleetShape(4000, 24, capacity=60, is_erratic=False)
+    fleet = FleetShape(options.sensors, options.farms, capacity=60, is_erratic=False)
     with tempfile.TemporaryDirectory() as directory:
         async with open_harness(
-            Path(directory), Setup(partition_count=3, time_scale=1.0, fleet=fleet)
+            Path(directory), Setup(partition_count=3, time_scale=options.time_scale, fleet=fleet)
         ) as harness:
 
             def is_between_replicas(flow: Flow) -> bool:
@@ -51,6 +51,9 @@ async def measure_takeovers(options: argparse.Namespace) -> dict:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=parse_count, default=3)
+    parser.add_argument("--sensors", type=parse_count, default=4000)
+    parser.add_argument("--farms", type=parse_count, default=24)
+    parser.add_argument("--time-scale", type=parse_duration, default=1.0, help="round seconds per real one")
     parser.add_argument("--delay", type=parse_duration, default=0.025, help="seconds in each direction")
     parser.add_argument("--loss", type=float, default=0.002, help="probability for each read of a proxy")
     run_benchmark(parser, measure_takeovers)

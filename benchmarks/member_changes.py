@@ -122,7 +122,8 @@ async def measure_changes(options: argparse.Namespace) -> dict:
             directory / "old-disk",
             ignore=shutil.ignore_patterns("*.partial"),
         )
-        for name, step in list_steps(machines, testbed, old_disk).items():
+        steps = list(list_steps(machines, testbed, old_disk).items())
+        for name, step in steps[: options.steps]:
             results.append(await measure_step(testbed, name, step, options))
         if await testbed.generators.call_actors(RetryingGateway.retry_first_batch) != receipts:
             raise JoulefedError("a retry of a batch of the pilot got another receipt")
@@ -148,6 +149,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--sensors", type=parse_count, default=40_000)
     parser.add_argument("--seed", type=parse_count, default=1)
+    parser.add_argument("--steps", type=parse_count, help="take only the first steps; default: all")
     parser.add_argument("--lead", type=parse_duration, default=32.0, help="seconds before each opening")
     parser.add_argument("--step-after", type=parse_duration, default=25.0, help="seconds after the opening")
     parser.add_argument("--data-dir", type=Path, help="keep data and logs here; default: a temporary one")

@@ -15,9 +15,9 @@ from tests.supervisor.start_gate.growth_model import GrowthModel
 from tests.supervisor.start_gate.test_cluster_lives import run_schedules
 
 
-def explore_gate() -> dict[str, int]:
-    """Let every machine fail to run etcd. Raise LostWriteError if a state loses a write."""
-    state_count, unrecoverable = GateModel(unreadable_indexes=(0, 1, 2)).explore_states()
+def explore_gate(unreadable_count: int) -> dict[str, int]:
+    """Let `unreadable_count` machines fail to run etcd. Raise LostWriteError if a state loses a write."""
+    state_count, unrecoverable = GateModel(unreadable_indexes=tuple(range(unreadable_count))).explore_states()
     return {"state_count": state_count, "unrecoverable_count": len(unrecoverable)}
 
 
@@ -35,12 +35,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--schedules", type=int, default=5000)
+    parser.add_argument("--unreadable", type=int, choices=range(4), default=3, help="machines of the gate")
+    parser.add_argument("--names", type=int, default=6, help="of the replicas in a growth")
     parser.add_argument("--parallel", type=int, default=2)
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.schedules)
     with ProcessPoolExecutor(options.parallel) as executor:
-        gate = executor.submit(explore_gate)
-        growth = executor.submit(GrowthModel(name_count=6).explore_states)
+        gate = executor.submit(explore_gate, options.unreadable)
+        growth = executor.submit(GrowthModel(name_count=options.names).explore_states)
         outcomes = Counter(executor.map(run_seed, seeds, chunksize=20))
     print(json.dumps({"gate": gate.result(), "growth_state_count": growth.result(), "schedules": outcomes}))
     sys.exit(bool(gate.result()["unrecoverable_count"] or outcomes["lost_write"] or outcomes["stalled"]))

@@ -4,6 +4,7 @@ The model normalizes its 96 raw inputs, which is the worst case. Prints the perc
 gains on its prior after 672 rounds. Set TMPDIR to a memory file system, because each batch writes the ledger.
 """
 
+import argparse
 import math
 import sys
 import tempfile
@@ -27,7 +28,6 @@ from reading_recovery import compute_gain, generate_pool
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from tests.support.sealing import create_parts, create_sealer
 
-TRIAL_COUNT = 60
 TABLE = get_table(ModelLayout(1, WIDTHS[0]), (Tensor("running_mean", WIDTHS[:1], TensorKind.MEAN),))
 
 
@@ -49,12 +49,15 @@ def observe_statistic(change: torch.Tensor, day_count: int) -> torch.Tensor:
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--trials", type=int, default=60)
+    options = parser.parse_args()
     for day_count in (3, 32):
         pool = generate_pool()[0][:, :day_count]
         running_mean = pool.mean((0, 1))
         directions = normalize(pool.mean(1) - running_mean)
         errors = []
-        for farm in generate_farms(TRIAL_COUNT, 1, 1):
+        for farm in generate_farms(options.trials, 1, 1):
             windows = list_windows(farm)[0][:, :day_count]
             total = observe_statistic(windows.mean((0, 1)) - running_mean, day_count)
             estimate = torch.tensordot((directions @ total).softmax(0), pool, 1)

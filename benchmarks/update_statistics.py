@@ -5,6 +5,7 @@ version. The table compares the real batches with drawn ones, both without noise
 """
 
 import argparse
+from pathlib import Path
 
 import numpy as np
 
@@ -37,7 +38,7 @@ def train_samples() -> list[np.ndarray]:
     return samples
 
 
-def write_statistics(samples: list[np.ndarray]) -> None:
+def write_statistics(samples: list[np.ndarray], path: Path) -> None:
     block_rms = np.sqrt(np.mean(np.square(samples), axis=2))
     groups = np.arange(LAYOUT.block_count) * GROUP_COUNT // LAYOUT.block_count
     probabilities = (np.arange(QUANTILE_COUNT) + 0.5) / QUANTILE_COUNT
@@ -46,7 +47,7 @@ def write_statistics(samples: list[np.ndarray]) -> None:
         for group in range(GROUP_COUNT):
             rows = (groups == group) & (block_rms[index] > 0)
             quantiles[index, group] = np.quantile(sample[rows] / block_rms[index, rows, None], probabilities)
-    np.savez_compressed(dense_gateway.STATISTICS_PATH, block_rms=block_rms, quantiles=quantiles)
+    np.savez_compressed(path, block_rms=block_rms, quantiles=quantiles)
 
 
 def describe_updates(deltas: list[np.ndarray]) -> dict[str, float]:
@@ -59,13 +60,20 @@ def describe_updates(deltas: list[np.ndarray]) -> dict[str, float]:
     }
 
 
-async def record_statistics(_: argparse.Namespace) -> dict:
+async def record_statistics(options: argparse.Namespace) -> dict:
     samples = train_samples()
-    write_statistics(samples)
+    write_statistics(samples, options.output)
     random = np.random.default_rng(1)
     drawn = [dense_gateway.draw_network_update(random, LAYOUT) for _ in range(8 * len(samples))]
     return {"real": describe_updates(samples), "drawn": describe_updates(drawn)}
 
 
 if __name__ == "__main__":
-    run_benchmark(argparse.ArgumentParser(description=__doc__), record_statistics)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "--output",
+        type=Path,
+        default=dense_gateway.STATISTICS_PATH,
+        help="default: the file that is drawn from",
+    )
+    run_benchmark(parser, record_statistics)

@@ -176,3 +176,11 @@ Add any other new entry to a list below; `tests/test_docs.py` checks that.
 - [Two limits of restores and access](limits-of-restores-and-access.md)
 - [Limits on the farm](limits-of-farms.md)
 - [Limits of CSV files and of updates](limits-of-files-and-updates.md)
+
+## Removed benchmarks
+
+Some entries name scripts that no current figure uses. Commit 32b9afc3 has them:
+
+- `failover_time.py` and `overload.py`, which the fault options of `wake_storm.py` replace
+- `planner_goals.py`, which `scenario_measures.py` replaces
+- `label_inversion.py` and `explanation_load.py`, which each checked one earlier release

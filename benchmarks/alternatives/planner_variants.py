@@ -79,7 +79,7 @@ VARIANTS = {
     "no_idle_bonus": replace_attribute("policies.quotas.IDLE_PRIORITY_SCALE", 1.0),
     "no_fairness": replace_attribute("selector.choose_overdue_sensors", lambda *_: []),
     "no_quorum_margin": replace_attribute("selection.target.MARGIN_SIGMA_COUNT", 0.0),
-    "no_saving_tolerance": replace_attribute("selection.forecast.SAVING_WINDOW_FRACTION", 0.0),
+    "no_saving_tolerance": replace_attribute("selection.target.SAVING_WINDOW_FRACTION", 0.0),
     "no_straggler_margin": replace_attribute("estimates.progress.LOCAL_ON_TIME_PROBABILITY", 1.0),
     "fixed_success_rates": replace_attribute("estimates.progress.update_rate", lambda prior, _: prior),
     "no_outage_detection": replace_attribute("estimates.progress.OUTAGE_EVIDENCE", np.inf),
