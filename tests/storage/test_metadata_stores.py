@@ -116,6 +116,11 @@ async def test_every_client_reads_a_completed_swap(stores, value):
         assert await store.read_snapshot() == written.snapshot
 
 
+async def test_unconfirmed_write_reaches_the_other_clients(stores):
+    await stores[0].write_unconfirmed({"unconfirmed": b"1"})
+    assert (await stores[1].read_snapshot())["unconfirmed"].value == b"1"
+
+
 async def test_read_and_swap_return_only_later_keys(stores):
     revision = (await stores[0].compare_and_swap({}, {"old": b""})).snapshot["old"].revision
     await stores[1].compare_and_swap({}, {"missed": b""})

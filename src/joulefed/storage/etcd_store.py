@@ -145,10 +145,7 @@ class EtcdStore:
             return _require_same_entries(own, witnessed, witness_url)
 
         read = {"request_range": {**ALL_KEYS, "min_mod_revision": after_revision + 1}}
-        puts = [
-            {"request_put": {"key": key.encode(), "value": append_checksum(key.encode(), value)}}
-            for key, value in values.items()
-        ]
+        puts = _build_puts(values)
         comparisons = [
             {"key": key.encode(), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
             for key, revision in expected.items()
@@ -161,6 +158,10 @@ class EtcdStore:
             is_current = self._is_own_member(url) or (response.succeeded and bool(expected.get(MEMBERS_KEY)))
             snapshot = await self._confirm_response(url, own, confirm_swap, can_be_stale=not is_current)
             return SwapResult(response.succeeded, snapshot)
+
+    async def write_unconfirmed(self, values: Mapping[str, bytes]) -> None:
+        with self._use_member() as url:
+            await self._send_request(url + "/v3/kv/txn", {"success": _build_puts(values)})
 
     async def watch_changes(self, after_revision: int) -> AsyncGenerator[Snapshot, None]:
         """etcd ends the watch if `after_revision` is compacted, or if its member has lost the leader."""
@@ -384,6 +385,13 @@ class EtcdStore:
         if not is_preferred or time.monotonic() - self._failing_since_s > PREFERRED_MEMBER_TIMEOUT_S:
             self._url_index = (self._url_index + 1) % len(self._urls)
             self._failing_since_s = None
+
+
+def _build_puts(values: Mapping[str, bytes]) -> list[dict[str, Any]]:
+    return [
+        {"request_put": {"key": key.encode(), "value": append_checksum(key.encode(), value)}}
+        for key, value in values.items()
+    ]
 
 
 def _require_same_entries(own: KeyRange, witnessed: KeyRange, witness_url: str) -> KeyRange:

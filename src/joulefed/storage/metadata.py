@@ -40,6 +40,9 @@ class MetadataStore(Protocol):
     ) -> SwapResult:
         """Write `values` atomically if each key of `expected` has that revision (0: the key is absent)."""
 
+    async def write_unconfirmed(self, values: Mapping[str, bytes]) -> None:
+        """Write `values` with one request that reads nothing. A return does not prove their storage."""
+
     def watch_changes(self, after_revision: int) -> AsyncGenerator[Snapshot, None]:
         """Yield the keys of one or more whole swaps at a time, in order, after an unbounded delay."""
 

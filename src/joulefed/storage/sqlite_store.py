@@ -47,6 +47,9 @@ class SqliteStore:
 
         return await self._run_transaction(swap_entries, is_write=bool(values))
 
+    async def write_unconfirmed(self, values: Mapping[str, bytes]) -> None:
+        await self.compare_and_swap({}, values)
+
     async def watch_changes(self, after_revision: int) -> AsyncGenerator[Snapshot, None]:
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)

@@ -22,7 +22,7 @@ class SilentStore:
     def __init__(self):
         self.writes = queue.Queue()
 
-    async def compare_and_swap(self, expected, values, *_):
+    async def write_unconfirmed(self, values):
         self.writes.put(values)
         await asyncio.Future()
 
@@ -73,6 +73,6 @@ async def test_heartbeat_that_an_election_drops_does_not_delay_the_next(process,
     await process.tracker.swap_values(
         {}, {"round": replace(process.tracker.view.round, phase=RoundPhase.OPEN)}
     )
-    store.compare_and_swap = SilentStore().compare_and_swap
+    store.compare_and_swap = lambda *_: asyncio.Future()
     write_count = process.thread_writes.qsize()
     await wait_until(lambda: process.thread_writes.qsize() > write_count + 10)

@@ -115,7 +115,10 @@ class HeartbeatSender:
         return self._build_record() | (self._tracker.clock.build_time_record() if is_leader else {})
 
     async def _run_thread(self, main_loop: asyncio.AbstractEventLoop) -> None:
-        """Writes overlap, because one that an election drops ends only at its timeout."""
+        """Writes overlap, because one that an election drops ends only at its timeout.
+
+        A slow etcd makes every process send them, so they must not add the reads of a swap.
+        """
         writes, interval_s = BackgroundTasks(), THREAD_INTERVAL_FACTOR * self._timeout_s
         store = open_metadata_store(self._config)
         while not main_loop.is_closed():
@@ -127,7 +130,7 @@ class HeartbeatSender:
             if is_overdue and (record := self._build_record()):
                 if isinstance(store, EtcdStore):
                     store.set_urls(list_etcd_urls(self._config, self._workers[0].cluster_membership))
-                writes.start_task(store.compare_and_swap({}, record))
+                writes.start_task(store.write_unconfirmed(record))
             is_idle = not is_overdue and self._schedule_heartbeat() == math.inf
             await asyncio.sleep(2 * interval_s if is_idle else interval_s)
         await store.close()
