@@ -68,7 +68,7 @@ async def measure_changes(options: argparse.Namespace) -> dict:
         await connect_fleet(testbed, scenario, RetryingGateway)
         results = [await measure_step(testbed, "first round", no_change, options)]
         await asyncio.to_thread(pad_logs, machines, options.padding_mb * 10**6)
-        for name, step in list_steps(machines).items():
+        for name, step in list(list_steps(machines).items())[: options.steps]:
             results.append(await measure_step(testbed, "no change", no_change, options))
             results.append(await measure_step(testbed, name, step, options))
         results.append(await measure_step(testbed, "no change", no_change, options))
@@ -86,6 +86,7 @@ if __name__ == "__main__":
     parser.add_argument("--sensors", type=parse_count, default=40_000)
     parser.add_argument("--seed", type=parse_count, default=1)
     parser.add_argument("--padding-mb", type=parse_count, default=300, help="of earlier log, on each replica")
+    parser.add_argument("--steps", type=parse_count, help="take only the first steps; default: all")
     parser.add_argument("--lead", type=parse_duration, default=32.0, help="seconds before each opening")
     parser.add_argument("--step-after", type=parse_duration, default=5.0, help="seconds after the opening")
     parser.add_argument("--data-dir", type=Path, help="keep data and logs here; default: a temporary one")

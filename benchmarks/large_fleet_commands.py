@@ -51,8 +51,6 @@ from load.visiting_gateways import (
 )
 
 COMMAND = (sys.executable, "-m", "joulefed")
-ACTIVE_GATEWAY_COUNT = 300
-QUORUM = 300  # One group's active gateways suffice.
 CHECKED_REVOCATION_COUNT = 100
 PROBE_INTERVAL_S = 0.02
 REQUEST_TIMEOUT_S = 60.0
@@ -246,7 +244,7 @@ class Run:
         self._pool = pool
         self._revoked_farms: list[int] = []  # A sample.
         self._directory = cluster.deployment.directory.parent
-        self._step = max(options.gateways // ACTIVE_GATEWAY_COUNT, 1)
+        self._step = max(options.gateways // options.active_gateways, 1)
         farms = cluster.list_farms_outside(cluster.choose_lost_group(), options.gateways)
         self._queried_farm = next(index for index in farms if index % self._step)  # It is not active.
 
@@ -374,7 +372,8 @@ async def create_cluster(directory: Path, options: argparse.Namespace, stack: Ex
     addresses = [
         f"{LOOPBACK_HOST}:{stack.enter_context(reserve_ports(LOOPBACK_HOST))}@{zone}" for zone in zones
     ]
-    sizes = [f"--sensors={SENSORS_PER_FARM * options.gateways}", f"--quorum={QUORUM}"]
+    quorum = options.active_gateways  # One group's active gateways suffice.
+    sizes = [f"--sensors={SENSORS_PER_FARM * options.gateways}", f"--quorum={quorum}"]
     replicas = [f"--replica={address}" for address in addresses]
     run_command = partial(subprocess.run, check=True, stdout=subprocess.DEVNULL)
     run_command([*COMMAND, "cluster", "init", directory, *replicas, *sizes])
@@ -415,6 +414,7 @@ async def measure_commands(options: argparse.Namespace) -> dict:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--gateways", type=parse_count, default=75_000)
+    parser.add_argument("--active-gateways", type=parse_count, default=300, help="those that make the rounds")
     parser.add_argument("--replicas", type=int, choices=range(6, 31), default=6, metavar="6..30")
     parser.add_argument("--rounds", type=parse_count, default=12, help="to publish before the commands")
     parser.add_argument("--repeats", type=parse_count, default=3, help="of the phase `rounds`")

@@ -58,8 +58,8 @@ def collect_reports_without_offers(forwarder, until_s, collect_reports=ReportFor
     return batch
 
 
-def choose_nearest_slots(state, balances, gateways, airtime_s):
-    return np.argmin(airtime_s, axis=1)
+def choose_nearest_slots(options, state):
+    return np.argmin(options.offload_airtime_s, axis=1)
 
 
 def replace_attribute(name: str, value: object) -> Callable[[], AbstractContextManager]:
@@ -86,7 +86,9 @@ VARIANTS = {
     "no_drain_model": replace_attribute("estimates.round_state.MIN_DRAIN_PROBABILITY", np.inf),
     "no_learned_costs": replace_attribute("ledger.energy.MAX_COST_RATIO", 1.0),
     "immediate_uploads": replace_attribute("selection.admission.REQUEST_LEAD_FRACTION", 1.0),
-    "nearest_gateway": replace_attribute("selection.options._choose_home_slots", choose_nearest_slots),
+    "nearest_gateway": replace_attribute(
+        "selection.options.Options._choose_home_slots", choose_nearest_slots
+    ),
     "four_partitions": partial(
         patch, "joulefed.simulation.virtual.runner.VirtualPartition", partial(PartitionedPlanner, 4)
     ),
