@@ -14,7 +14,7 @@ import uvloop
 from joulefed.deployment.certificates import Authority
 from joulefed.protocol.identity import Role
 from joulefed.runtime import tls_acceptor, tls_server
-from joulefed.runtime.tls_acceptor import TlsAcceptor
+from joulefed.runtime.tls_acceptor import HandshakeQueue, TlsAcceptor
 from joulefed.tls import create_client_context, create_server_context
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -53,8 +53,10 @@ class Listener:
         async def run_server():
             loop, context = asyncio.get_running_loop(), create_server_context(self._files)
             loop.set_exception_handler(lambda _, details: errors.append(details.get("exception")))
-            server = TlsAcceptor(context, self._create_protocol, handshake_timeout_s, DEFERRED_PROTOCOL)
-            self.acceptor = server
+            self.handshakes = HandshakeQueue()
+            server = TlsAcceptor(
+                context, self._create_protocol, handshake_timeout_s, DEFERRED_PROTOCOL, self.handshakes
+            )
             await server.start_listening(HOST, 0)
             self.address = server.sockets[0].getsockname()
             await asyncio.wait_for(test(), TIMEOUT_S)
@@ -109,12 +111,12 @@ def test_other_handshake_overtakes_the_deferred_ones_which_all_follow(listener, 
 @pytest.mark.parametrize("has_timeout", [False, True])
 def test_paused_handshakes_start_when_resumed_or_after_the_timeout(listener, has_timeout):
     async def connect_clients():
-        listener.acceptor.pause_deferred_handshakes(0.2 if has_timeout else 1e3)
+        listener.handshakes.pause_handshakes(0.2 if has_timeout else 1e3)
         with listener.send_hello(DEFERRED_PROTOCOL) as deferred, listener.send_hello("http/1.1") as other:
             await wait_until(lambda: select.select([other], [], [], 0)[0])
             if not has_timeout:
                 assert select.select([deferred], [], [], 0)[0] == []
-                listener.acceptor.resume_deferred_handshakes()
+                listener.handshakes.resume_handshakes()
             await wait_until(lambda: select.select([deferred], [], [], 0)[0])
 
     assert listener.run_test(connect_clients) == []

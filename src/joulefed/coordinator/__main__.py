@@ -6,7 +6,7 @@ import gc
 import os
 import sys
 import threading
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -39,6 +39,7 @@ from joulefed.runtime.http import create_session
 from joulefed.runtime.limits import raise_open_file_limit
 from joulefed.runtime.logs import configure_logging
 from joulefed.runtime.retries import retry_until_available
+from joulefed.runtime.tls_acceptor import HandshakeQueue
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.factory import open_metadata_store
 from joulefed.storage.peer_api import CLUSTER_HEADER
@@ -69,13 +70,13 @@ async def run_workers(
             for partition in partitions
         }
         pacer = LinkPacer()
-        servers = {partition: Server(access, pacer) for partition in partitions}
+        handshakes = HandshakeQueue()
+        handshakes.pause_handshakes(MAX_HANDSHAKE_PAUSE_S)
+        servers = {partition: Server(access, pacer, handshakes) for partition in partitions}
         for partition, server in servers.items():
             await server.start_listening(config, partition, blobs[partition].get_routes())
         if takes_first_port:
             await servers[partitions[0]].start_listening(config, 0, [])
-        for server in servers.values():
-            server.pause_gateway_handshakes(MAX_HANDSHAKE_PAUSE_S)
         polling = asyncio.create_task(members.poll_membership())
         expiry = asyncio.create_task(poll_floors(metadata, blobs))
         await asyncio.gather(*(store.catch_up(is_disk_complete) for store in blobs.values()))
@@ -102,7 +103,7 @@ async def run_workers(
                 lambda: compute_max_rate(tracker.view, config.name, partitions),
             ),
             members.follow_changes(blobs, _report_copied_generation),
-            _admit_gateways(workers, servers.values()),
+            _admit_gateways(workers, handshakes),
             HeartbeatSender(config, tracker, workers).send_heartbeats(),
             *(_run_worker(worker, servers[worker.index]) for worker in workers),
         )
@@ -116,11 +117,10 @@ def _list_peers(membership: Membership, own_name: str, partition: int) -> list[t
     return [(address.host, address.get_worker_port(partition)) for address in others[:2]]
 
 
-async def _admit_gateways(workers: Sequence[Worker], servers: Iterable[Server]) -> None:
+async def _admit_gateways(workers: Sequence[Worker], handshakes: HandshakeQueue) -> None:
     await wait_for_reclaims(workers)
     await wait_for_owners(workers)
-    for server in servers:
-        server.resume_gateway_handshakes()
+    handshakes.resume_handshakes()
 
 
 async def _run_worker(worker: Worker, server: Server) -> None:

@@ -22,15 +22,54 @@ LISTEN_BACKLOG = 4096
 MAX_ACCEPTS_PER_ITERATION = 512
 ACCEPT_RETRY_DELAY_S = 1.0
 MAX_HELLO_BYTES = 4096
-# Deferred handshakes start for this fraction of the time that the rest of the loop's iteration took.
-HANDSHAKE_TIME_FRACTION = 0.5
+# Deferred handshakes start for this fraction of the time that the rest of the loop's iteration took. The rest
+# has their second halves and first requests, which take over twice as long. With a third or more, iterations
+# would therefore grow to their limit, and a commit takes dozens of them (journal/reconnection-storms.md).
+HANDSHAKE_TIME_FRACTION = 0.2
 MAX_HANDSHAKE_TIME_S = 0.02
+
+
+class HandshakeQueue:
+    """The deferred handshakes of all ports of a process."""
+
+    def __init__(self) -> None:
+        self._waiting: deque[Callable[[], None]] = deque()
+        self._resumption: asyncio.TimerHandle | None = None  # Set while the handshakes are paused.
+
+    def add_handshake(self, start_handshake: Callable[[], None]) -> None:
+        self._waiting.append(start_handshake)
+        if len(self._waiting) == 1:
+            asyncio.get_running_loop().call_soon(self._start_handshakes, time.monotonic())
+
+    def pause_handshakes(self, timeout_s: float) -> None:
+        """Start none until `resume_handshakes` is called, or for `timeout_s`."""
+        self._resumption = asyncio.get_running_loop().call_later(timeout_s, self.resume_handshakes)
+
+    def resume_handshakes(self) -> None:
+        if self._resumption is not None:
+            self._resumption.cancel()
+            self._resumption = None
+            self._start_handshakes(time.monotonic())
+
+    def _start_handshakes(self, scheduled_at_s: float) -> None:
+        if self._resumption is not None:
+            return
+        now_s = time.monotonic()
+        end_s = now_s + min(HANDSHAKE_TIME_FRACTION * (now_s - scheduled_at_s), MAX_HANDSHAKE_TIME_S)
+        try:
+            while self._waiting:
+                self._waiting.popleft()()
+                if time.monotonic() > end_s:
+                    break
+        finally:
+            if self._waiting:
+                asyncio.get_running_loop().call_soon(self._start_handshakes, time.monotonic())
 
 
 class TlsAcceptor:
     """`create_protocol` is called after the handshake, so it can depend on the certificate and on ALPN.
 
-    A client that offers the ALPN protocol `deferred_protocol` waits for its turn.
+    A client that offers the ALPN protocol `deferred_protocol` waits for its turn in `handshakes`.
     """
 
     def __init__(
@@ -39,15 +78,15 @@ class TlsAcceptor:
         create_protocol: ProtocolFactory,
         handshake_timeout_s: float,
         deferred_protocol: str = "",
+        handshakes: HandshakeQueue | None = None,
     ) -> None:
         self.sockets: list[socket.socket] = []
         self.handshake_timeout_s = handshake_timeout_s
         self._context = context
         self._create_protocol = create_protocol
         self._deferred_name = deferred_protocol.encode()
-        self._deferred_handshakes: deque[Callable[[], None]] = deque()
+        self._handshakes = handshakes or HandshakeQueue()
         self._loop = asyncio.get_running_loop()
-        self._resumption: asyncio.TimerHandle | None = None  # Set while the deferred handshakes are paused.
 
     async def start_listening(self, host: str, port: int) -> None:
         server = await start_tcp_server(asyncio.Protocol, host, port, start_serving=False)
@@ -63,16 +102,6 @@ class TlsAcceptor:
         while self.sockets:
             with self.sockets.pop() as listener:
                 self._loop.remove_reader(listener.fileno())
-
-    def pause_deferred_handshakes(self, timeout_s: float) -> None:
-        """Start none until `resume_deferred_handshakes` is called, or for `timeout_s`."""
-        self._resumption = self._loop.call_later(timeout_s, self.resume_deferred_handshakes)
-
-    def resume_deferred_handshakes(self) -> None:
-        if self._resumption is not None:
-            self._resumption.cancel()
-            self._resumption = None
-            self._start_deferred_handshakes(time.monotonic())
 
     def serve_socket(self, connection: socket.socket) -> None:
         """Take ownership of `connection`, and start its handshake."""
@@ -111,20 +140,4 @@ class TlsAcceptor:
         if not name or bytes([len(name)]) + name not in hello:
             start_handshake()
             return
-        self._deferred_handshakes.append(start_handshake)
-        if len(self._deferred_handshakes) == 1:
-            self._loop.call_soon(self._start_deferred_handshakes, time.monotonic())
-
-    def _start_deferred_handshakes(self, scheduled_at_s: float) -> None:
-        if self._resumption is not None:
-            return
-        now_s = time.monotonic()
-        end_s = now_s + min(HANDSHAKE_TIME_FRACTION * (now_s - scheduled_at_s), MAX_HANDSHAKE_TIME_S)
-        try:
-            while self._deferred_handshakes:
-                self._deferred_handshakes.popleft()()
-                if time.monotonic() > end_s:
-                    break
-        finally:
-            if self._deferred_handshakes:
-                self._loop.call_soon(self._start_deferred_handshakes, time.monotonic())
+        self._handshakes.add_handshake(start_handshake)

@@ -36,7 +36,7 @@ from joulefed.protocol.messages import Rejected, Retry
 from joulefed.protocol.operator import GatewayGenerations
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S, PEER_PROTOCOL_NAME
-from joulefed.runtime.tls_acceptor import TlsAcceptor
+from joulefed.runtime.tls_acceptor import HandshakeQueue, TlsAcceptor
 from joulefed.runtime.tls_server import TlsTransport
 from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.tls import VERIFY_NO_CHECK_TIME, create_server_context, has_expired
@@ -47,7 +47,10 @@ STREAM_ROLES = {STREAM_PROTOCOL_NAME: Role.GATEWAY, PEER_PROTOCOL_NAME: Role.REP
 
 
 class Server:
-    def __init__(self, access: AccessControl, pacer: LinkPacer | None = None) -> None:
+    def __init__(
+        self, access: AccessControl, pacer: LinkPacer | None = None, handshakes: HandshakeQueue | None = None
+    ) -> None:
+        self._handshakes = handshakes
         self._access = access
         self._acceptors: list[TlsAcceptor] = []  # One for each port.
         self._renewals = RenewalSender()
@@ -85,18 +88,12 @@ class Server:
         host, port = config.bind_host, config.address.get_worker_port(partition)
         context = create_server_context(config.tls, [*STREAM_ROLES, "http/1.1"])
         context.verify_flags |= VERIFY_NO_CHECK_TIME
-        acceptor = TlsAcceptor(context, create_protocol, HANDSHAKE_TIMEOUT_S, STREAM_PROTOCOL_NAME)
+        acceptor = TlsAcceptor(
+            context, create_protocol, HANDSHAKE_TIMEOUT_S, STREAM_PROTOCOL_NAME, self._handshakes
+        )
         self._acceptors.append(acceptor)
         with translate_errors(OSError, f"cannot listen on {host}:{port}", JoulefedError):
             await acceptor.start_listening(host, port)
-
-    def pause_gateway_handshakes(self, timeout_s: float) -> None:
-        for acceptor in self._acceptors:
-            acceptor.pause_deferred_handshakes(timeout_s)
-
-    def resume_gateway_handshakes(self) -> None:
-        for acceptor in self._acceptors:
-            acceptor.resume_deferred_handshakes()
 
     async def serve_clients(self, worker: Worker) -> None:
         """Answer gateways and operators, and follow revocations and ownership, until cancelled."""
