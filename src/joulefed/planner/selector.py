@@ -120,10 +120,17 @@ class Selector:
         repeat_jobs(ledger, decisions, now_s)
         return plan
 
-    def record_pending_gateways(self, gateways: Sequence[int], now_s: float) -> None:
-        """Each of `gateways` has a batch that waits for the coordinator, so its jobs are not overdue."""
+    def record_pending_gateways(
+        self, gateways: Sequence[int], now_s: float, is_overloaded: bool = False
+    ) -> None:
+        """Each of `gateways` has a batch that waits for the coordinator, so its jobs are not overdue.
+
+        If the coordinator `is_overloaded` with them, the other gateways' reports wait too.
+        """
         if state := self.follow_ledger(now_s):
             state.pending_gateways = np.array(gateways, np.int64)
+            if is_overloaded:
+                state.contacts.record_overload(now_s)
 
     def _call_overdue_gateways(self, senders: Indexes) -> Indexes:
         """Return those of `senders` that must take part in the next round."""

@@ -38,8 +38,15 @@ def test_requests_of_one_farm_are_no_backlog():
     window = UploadWindow()
     for key in range(1000):
         window.add_waiting(Upload(key, key % MAX_GATEWAYS_PER_FARM, SIZE_BYTES, 1))
-    assert not window.has_backlog
-    assert fill_window(MAX_GATEWAYS_PER_FARM + 1).has_backlog
+    assert not window.has_backlog(0.0)
+    assert fill_window(MAX_GATEWAYS_PER_FARM + 1).has_backlog(0.0)
+
+
+def test_batches_with_a_late_commit_are_a_backlog():
+    window = UploadWindow()
+    for key in range(100):
+        window.record_arrival(Upload(key, key, SIZE_BYTES, 1), 0.0)
+    assert [window.has_backlog(now_s) for now_s in (1.0, 5.0)] == [False, True]
 
 
 def test_most_updates_per_byte_go_first_and_a_new_attempt_replaces_its_predecessor():

@@ -31,6 +31,7 @@ class GuardedPlanner:
         self._catalog_revision = 0  # Of the ledger's `model_bits`.
         self._error: Exception | None = None
         self.pending_gateways: Sequence[int] = ()  # Each has a batch that waits for admission or a reply.
+        self.is_overloaded = False  # With those batches.
 
     def update_gateway_models(self, registry: Registry, control: Control) -> None:
         """Tell the ledger which models each gateway may serve. It depends on `control`, so no log has it."""
@@ -55,7 +56,7 @@ class GuardedPlanner:
     ) -> tuple[Plan, str | None]:
         """Return a plan that keeps the budget promise, and why the selector's own was rejected, if it was."""
         with self._trap_errors():
-            self._get_selector().record_pending_gateways(self.pending_gateways, now_s)
+            self._get_selector().record_pending_gateways(self.pending_gateways, now_s, self.is_overloaded)
             plan = self._get_selector().build_plan(reports, now_s, peers, is_open=is_open)
             check_plan(self._ledger, plan, now_s)
             self._planned_forecast = self._get_selector().get_partition_forecast(now_s)
@@ -73,7 +74,7 @@ class GuardedPlanner:
 
     def get_partition_forecast(self, now_s: float) -> PartitionForecast:
         with self._trap_errors():
-            self._get_selector().record_pending_gateways(self.pending_gateways, now_s)
+            self._get_selector().record_pending_gateways(self.pending_gateways, now_s, self.is_overloaded)
             # Until a plan's segment is applied, the ledger lacks reports that the selector has seen.
             return self._planned_forecast or self._get_selector().get_partition_forecast(now_s)
         return PartitionForecast(farm_count=self._ledger.farm_count)

@@ -96,10 +96,14 @@ class UploadWindow:
         rank = (self._upload_counts[upload.gateway], upload.size_bytes / upload.update_count)
         heapq.heappush(self._waiting, (rank, next(self._numbers), upload))
 
-    @property
-    def has_backlog(self) -> bool:
-        """Whether more gateways wait than one farm has, whose requests must not slow the others' reports."""
-        gateways = {upload.gateway for upload in self.uploads.values() if upload.phase is UploadPhase.WAITING}
+    def has_backlog(self, now_s: float) -> bool:
+        """Return whether more gateways than one farm has wait for an admission or a late commit."""
+        gateways = {
+            upload.gateway
+            for upload in self.uploads.values()
+            if upload.phase is UploadPhase.WAITING
+            or (upload.phase is UploadPhase.RECEIVED and now_s > upload.changed_at_s + 2 * COMMIT_TARGET_S)
+        }
         return len(gateways) > MAX_GATEWAYS_PER_FARM
 
     def list_gateways(self) -> list[int]:

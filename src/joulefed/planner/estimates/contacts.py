@@ -72,6 +72,12 @@ class Contacts:
                 self._stalled_at_s, self._recovered_at_s = self.contact_at_s, now_s + self._recovery_s
             self.contact_at_s, self._is_stalled = float(contacts_s.max()), False
 
+    def record_overload(self, now_s: float) -> None:
+        """Reports wait behind batches, so the time counts as a stall."""
+        if now_s >= self._recovered_at_s:
+            self._stalled_at_s = now_s - self._recovery_s
+        self._recovered_at_s = now_s + self._recovery_s
+
     def record_reports(self, senders: Indexes, now_s: float) -> None:
         """The reply to `senders` sets their next report's times again, if it has terms."""
         table, gateways, past = self.table, self._ledger.gateways, self._history.gateways

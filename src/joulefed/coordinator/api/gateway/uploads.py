@@ -105,10 +105,14 @@ class UploadAdmission:
                     queue_s = min(queue_s, await measure_queue_delay())
                 await asyncio.sleep(now_s + PROBE_INTERVAL_S - time.monotonic())
             self._window.record_link_state(queue_s, now_s)
-            if self._window.has_backlog:
+            has_backlog = self._window.has_backlog(now_s)
+            if has_backlog:
                 self._backlog.record_backlog(now_s)
             if owner := self._worker.owner:
                 owner.partition.planner.pending_gateways = self._window.list_gateways()
+                owner.partition.planner.is_overloaded = (
+                    has_backlog and self._backlog.choose_report_gap(now_s) > 0
+                )
             for key, held in list(self._held.items()):
                 if now_s > held.arrived_at_s + MAX_HOLD_S or self._worker.owner is None:
                     self._dismiss_request(key, UploadAction.ASK_AGAIN)
