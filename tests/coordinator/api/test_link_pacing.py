@@ -94,9 +94,15 @@ def test_process_gets_the_share_of_the_link_that_its_partitions_have(owners, sha
     assert compute_max_rate(view, "a", [0, 1]) == pytest.approx(share * 0.9e6)
 
 
-@pytest.mark.parametrize(("backlog_bytes", "fraction"), [(0.0, 0.005), (3e8, 0.05), (3e10, 0.1)])
-def test_rate_can_fall_to_a_tenth_whatever_the_backlog(backlog_bytes, fraction):
+@pytest.mark.parametrize(("backlog_bytes", "fraction"), [(0.0, 0.005), (6e7, 0.01), (3e10, 0.02)])
+def test_rate_can_fall_below_a_tenth_whatever_the_backlog(backlog_bytes, fraction):
     assert compute_min_fraction(backlog_bytes, 1e8) == pytest.approx(fraction)
+
+
+def test_replies_start_slowly_after_uploads_have_filled_the_link():
+    pacer = LinkPacer()
+    pacer.record_full_link()
+    assert pacer._controller.fraction == link_pacing.SLOW_START_FRACTION
 
 
 async def test_probe_ignores_a_peer_that_is_down():

@@ -97,12 +97,12 @@ class Server:
 
     async def serve_clients(self, worker: Worker) -> None:
         """Answer gateways and operators, and follow revocations and ownership, until cancelled."""
-        service = GatewayService(worker, self._renewals.have_same_key, self._pacer.upload_backlog)
+        service = GatewayService(worker, self._renewals.have_same_key, self._pacer)
         self._membership = worker.cluster_membership
         self._apis = (GatewayApi(service, self._pacer), OperatorApi(worker, self._gateway_generations))
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._renewals.send_renewals(worker.tracker, worker.blobs.read_blob))
-            tasks.create_task(service.uploads.run_admission(self._pacer.measure_queue_delay))
+            tasks.create_task(service.uploads.run_admission())
             tasks.create_task(service.gap_detector.monitor_clock())
             await self._follow_view(worker, service)
 

@@ -42,7 +42,7 @@ MAX_CAUTIOUS_INCREASE = 0.25
 EFFICIENT_BATCH_COUNT = 256
 MAX_GROWTH = 0.4  # Towards that many, per measurement of the link. Replies would take ten seconds to show it.
 MAX_QUEUE_DELAY_S = 0.01  # Above it, the link is congested.
-MAX_TOLERANCE_FACTOR = 10.0  # A window below its maximum tolerates a proportionally longer queue, up to this.
+MAX_TOLERANCE_FACTOR = 4.0  # A window below its maximum tolerates a proportionally longer queue, up to this.
 # A machine that is short of CPU delays some probes, and a full link delays more than this fraction.
 FULL_LINK_FRACTION = 0.6
 MEASUREMENT_WEIGHT = 0.1  # Of each measurement in that fraction.
@@ -105,6 +105,10 @@ class UploadWindow:
             or (upload.phase is UploadPhase.RECEIVED and now_s > upload.changed_at_s + 2 * COMMIT_TARGET_S)
         }
         return len(gateways) > MAX_GATEWAYS_PER_FARM
+
+    @property
+    def is_link_full(self) -> bool:
+        return self._congested_fraction >= FULL_LINK_FRACTION
 
     def list_gateways(self) -> list[int]:
         return [upload.gateway for upload in self.uploads.values()]
@@ -198,7 +202,7 @@ class UploadWindow:
             yield upload
 
     def _compute_efficient_window(self, size_bytes: float) -> float:
-        if self._congested_fraction >= FULL_LINK_FRACTION:
+        if self.is_link_full:
             return 0.0
         return min(EFFICIENT_BATCH_COUNT * size_bytes, MAX_WINDOW_BYTES / 2)
 

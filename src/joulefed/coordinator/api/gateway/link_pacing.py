@@ -28,7 +28,8 @@ MAX_UPLOAD_QUEUE_S = 0.4  # A longer queue is reported as this.
 # A delay between the replicas may have another cause, so the rate has a floor.
 MIN_BYTES_PER_S = 500e3
 MAX_BACKLOG_S = 60.0
-MAX_FLOOR_FRACTION = 0.1  # Of the highest rate, which a backlog of first copies would otherwise reach.
+SLOW_START_FRACTION = 0.05  # The rate regains the whole link within two seconds.
+MAX_FLOOR_FRACTION = 0.02  # Of the highest rate, which a backlog of first copies would otherwise reach.
 
 _SO_MEMINFO = 55  # Of Linux. The third counter, SK_MEMINFO_WMEM_ALLOC, covers the packets below TCP.
 _MEMINFO_PREFIX = struct.Struct("3I")
@@ -114,6 +115,11 @@ class LinkPacer:
         """Return the time for which a packet now waits for the link, in both directions; 0 if unknown."""
         self._uploads_until_s = time.monotonic() + IDLE_PROBE_INTERVAL_S  # Their queue is no base delay.
         return await self._probe.measure_queue_delay(MAX_UPLOAD_QUEUE_S) or 0.0
+
+    def record_full_link(self) -> None:
+        """Uploads have filled the link, which may be far slower than configured, so start slowly."""
+        if not self._is_busy.is_set():
+            self._controller.fraction = min(self._controller.fraction, SLOW_START_FRACTION)
 
     async def _measure_idle_link(self, list_peers: Callable[[], Sequence[Peer]]) -> None:
         while True:

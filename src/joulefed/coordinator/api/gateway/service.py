@@ -12,6 +12,7 @@ import structlog
 
 from joulefed.coordinator.api.gateway.fetches import FetchQueue, FetchService, require_version
 from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY, Forwarder
+from joulefed.coordinator.api.gateway.link_pacing import LinkPacer
 from joulefed.coordinator.api.gateway.replies import PackageSelection, ReplyCallback, ServiceReply
 from joulefed.coordinator.api.gateway.uploads import UploadAdmission
 from joulefed.coordinator.api.gateway.watches import RoundWatches
@@ -22,7 +23,6 @@ from joulefed.coordinator.state.batches import find_member_indexes, refuse_batch
 from joulefed.coordinator.state.catalog import build_catalog
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import Registry, decode_registry
-from joulefed.coordinator.state.upload_backlog import UploadBacklog
 from joulefed.coordinator.worker.owner import RELEASED_REPLY
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.queueing import (
@@ -72,7 +72,7 @@ class GatewayService:
         self,
         worker: Worker,
         have_same_key: Callable[[str, str], bool] = eq,
-        backlog: UploadBacklog | None = None,
+        pacer: LinkPacer | None = None,
     ) -> None:
         self._worker = worker
         self._have_same_key = have_same_key  # Compares the serial numbers of two certificates.
@@ -86,7 +86,7 @@ class GatewayService:
         self.gap_detector = ClockGapDetector(worker.config, lambda: worker.membership)
         self._waiting_serials: set[str] = set()
         self._watches = RoundWatches(worker.tracker, self._find_denial)
-        self.uploads = UploadAdmission(worker, backlog or UploadBacklog())
+        self.uploads = UploadAdmission(worker, pacer or LinkPacer())
         self.forwarder = Forwarder(worker, self._route_request)
         self._get_forwarder = cache(partial(Forwarder, worker, self._route_request))  # By other partition.
         worker.on_takeover = self.forwarder.follow_owner

@@ -3,14 +3,14 @@
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable, Hashable
+from collections.abc import Callable, Hashable
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from joulefed.coordinator.api.gateway.link_pacing import LinkPacer
 from joulefed.coordinator.log.records import ROUND_KEY
 from joulefed.coordinator.state.batches import find_receipt
-from joulefed.coordinator.state.upload_backlog import UploadBacklog
 from joulefed.coordinator.state.upload_window import MAX_QUEUE_DELAY_S, Upload, UploadPhase, UploadWindow
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.protocol.identity import Identity
@@ -37,9 +37,10 @@ class _HeldRequest(NamedTuple):
 class UploadAdmission:
     """Nothing here is stored or confirmed by a swap, since only the batch itself has any effect."""
 
-    def __init__(self, worker: Worker, backlog: UploadBacklog) -> None:
+    def __init__(self, worker: Worker, pacer: LinkPacer) -> None:
         self._worker = worker
-        self._backlog = backlog
+        self._pacer = pacer
+        self._backlog = pacer.upload_backlog
         self._tracker = worker.tracker
         self._window = UploadWindow()
         self._held: dict[Hashable, _HeldRequest] = {}
@@ -77,10 +78,8 @@ class UploadAdmission:
         gap_s = self._backlog.choose_report_gap(time.monotonic())
         return replace(reply, report_gap_s=gap_s) if gap_s else reply
 
-    async def run_admission(self, measure_queue_delay: Callable[[], Awaitable[float]]) -> None:
-        await gather_or_cancel(
-            self._admit_uploads(), self._follow_link(measure_queue_delay), self._follow_round()
-        )
+    async def run_admission(self) -> None:
+        await gather_or_cancel(self._admit_uploads(), self._follow_link(), self._follow_round())
 
     async def _admit_uploads(self) -> None:
         while True:
@@ -93,7 +92,7 @@ class UploadAdmission:
             due_s = math.inf if self._worker.owner is None else self._window.get_admission_time()
             await wait_for_event(self._wakeup, due_s - now_s)
 
-    async def _follow_link(self, measure_queue_delay: Callable[[], Awaitable[float]]) -> None:
+    async def _follow_link(self) -> None:
         while True:
             if not (self._window.uploads or self._held):
                 self._has_uploads.clear()
@@ -102,9 +101,11 @@ class UploadAdmission:
             queue_s = math.inf
             while (now_s := time.monotonic()) < end_s:
                 if queue_s > MAX_QUEUE_DELAY_S:
-                    queue_s = min(queue_s, await measure_queue_delay())
+                    queue_s = min(queue_s, await self._pacer.measure_queue_delay())
                 await asyncio.sleep(now_s + PROBE_INTERVAL_S - time.monotonic())
             self._window.record_link_state(queue_s, now_s)
+            if self._window.is_link_full:
+                self._pacer.record_full_link()
             has_backlog = self._window.has_backlog(now_s)
             if has_backlog:
                 self._backlog.record_backlog(now_s)
