@@ -112,7 +112,7 @@ class Selector:
         holders = senders[ledger.gateways.takes_offers[senders]]
         if len(holders) and state.arrivals.known_count:
             plan = _add_offers(snapshot, admission, plan, holders)
-        if snapshot.terms and len(holds := snapshot.terms.build_holds(senders)):
+        if snapshot.terms and len(holds := snapshot.terms.build_holds(senders, jobs)):
             state.contacts.table.hold_until_s[holds["gateway"]] = holds["hold_until_s"]
             plan = plan._replace(holds=holds)
         if state.called_bits:  # A gateway that takes part may send nothing after the round.

@@ -81,16 +81,38 @@ class Terms:
             delay_s = HOLD_FRACTION * min(delay_s, previous_s or HOLD_FRACTION * delay_s)
         # A sum of updates takes longer to send than one.
         holds_s = state.opened_at_s + min(delay_s, state.floor_start_s) - 2 * progress.queues.latency_s
-        # One large batch must suffice, so it waits for every job that the target counts on.
+        if not progress.transfers.is_large.any():
+            return np.asarray(holds_s)
         target = self.forecast.target
-        limit_at_s = min(target.limit_at_s, max(target.last_job_at_s, target.end_at_s))
-        limit_at_s = min(limit_at_s, state.opened_at_s + state.floor_start_s)
-        return np.where(progress.transfers.is_large, limit_at_s - progress.queues.latency_s, holds_s)
+        due_at_s = np.minimum(self._last_jobs_at_s, target.limit_at_s).clip(target.end_at_s)
+        due_at_s = np.minimum(due_at_s, state.opened_at_s + state.floor_start_s)
+        return np.where(progress.transfers.is_large, due_at_s - progress.queues.latency_s, holds_s)
 
-    def build_holds(self, senders: Indexes) -> Records:
-        """Return the holds (HOLD_DTYPE) of those of `senders` whose batches are large."""
+    @cached_property
+    def _last_jobs_at_s(self) -> Floats:
+        """By gateway: the end of its last job that the target counts on.
+
+        One large batch must suffice, so it waits for that job. But the margin's few jobs can end long after the
+        expected quorum, and must not hold the other gateways' batches (journal/late-dense-rounds.md).
+        """
+        forecast = self.forecast
+        progress, options = forecast.tally.progress, forecast.tally.candidates.options
+        last_at_s = np.full(len(progress.is_live), -np.inf)
+        np.maximum.at(
+            last_at_s, progress.gateways[progress.is_running], progress.finish_at_s[progress.is_running]
+        )
+        finish_at_s = np.minimum(*forecast.times)
+        is_late = (forecast.target.end_at_s < finish_at_s) & (finish_at_s <= forecast.target.limit_at_s)
+        rows = is_late.nonzero()[0]
+        np.maximum.at(last_at_s, options.gateways[rows, options.home_slots[rows]], finish_at_s[rows])
+        return last_at_s
+
+    def build_holds(self, senders: Indexes, jobs: Records) -> Records:
+        """Return the holds (HOLD_DTYPE) of those of `senders` whose batches are large. `jobs` are new."""
         transfers = self.forecast.tally.progress.transfers
         gateways = senders[transfers.is_large[senders]]
+        if len(gateways):
+            np.maximum.at(self._last_jobs_at_s, jobs["gateway"], jobs["finish_at_s"])
         return build_records(
             HOLD_DTYPE,
             len(gateways),
