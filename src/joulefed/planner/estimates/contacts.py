@@ -56,7 +56,9 @@ class Contacts:
         self._has_reports = False
         self.restart_end_at_s = -math.inf  # After such an outage, the other partitions are back by then.
         table.reported_at_s[ledger.gateways.takes_offers] = min(now_s, spec.opened_at_s)
+        self.takeover_end_at_s = -math.inf  # By then, the batches that waited for the predecessor are known.
         if self.contact_at_s > spec.opened_at_s:  # After a takeover, the predecessor's terms are unknown.
+            self.takeover_end_at_s = now_s + self._recovery_s
             end_at_s = spec.opened_at_s + (history.statistics.close_delay_s or 0.0)
             table.hold_until_s[:] = np.minimum(end_at_s, ledger.gateways.hold_until_s)
             table.report_at_s[ledger.gateways.takes_offers] = (now_s + end_at_s) / 2

@@ -71,6 +71,8 @@ class Progress:
         self.overdue_at_s = np.maximum(late_at_s, held_at_s) + gap_s + OVERDUE_AFTER_S
         self.is_due = is_due = self.overdue_at_s < contacts.get_evidence_time(now_s)
         is_due &= ~np.isin(gateways, state.pending_gateways)
+        if now_s < contacts.takeover_end_at_s:
+            is_due &= ~self.transfers.is_large.take(gateways)
         self.heard_at_s = contacts.estimate_heard_times(now_s)
 
         # A gateway reports a lost upload, so one offload without any result shows that it is down.
