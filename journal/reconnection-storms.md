@@ -108,3 +108,15 @@ With the source from before, one scaled round that was three versions behind too
 - Most rows have fewer than three runs of the earlier source, and the scaled dense reconnections ran only behind routers, the sliced ones only with the limit on the machine.
 - With `--incompressible`, a scaled kill took 78 s, at the pacer's full rate: one of two survivors had two of the three partitions. Gateways read from their owner, so links are only as balanced as partitions.
 - The simulator's gateways neither expect the next arc nor wait longer at an opening.
+
+## One budget per process
+
+After a power cut at full size, a commit of one report took 2 to 7 s. Each of a process's three ports had its own budget of half the loop's other time, and counted the other ports' handshakes as such. So, by calculation, all grow to their limit of 20 ms.
+They now share one queue, and a fifth. With 10,000 gateways and nine partitions on three cores, two runs each:
+
+| budget | half of the gateways connected, s | round, s | longest wait, s |
+| --- | --- | --- | --- |
+| per port | 11.6, 11.5 | 32.3, 31.4 | 12.6, 4.5 |
+| per process | 10.4, 8.5 | 29.2, 31.5 | 3.8, 9.6 |
+
+One run of each at full size gave 78 and 85 s. The hypervisor withheld a fifth to a half of the replicas' time, so only the first column shows a gain.

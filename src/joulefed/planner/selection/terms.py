@@ -92,8 +92,8 @@ class Terms:
     def _last_jobs_at_s(self) -> Floats:
         """By gateway: the end of its last job that the target counts on.
 
-        One large batch must suffice, so it waits for that job. But the margin's few jobs can end long after the
-        expected quorum, and must not hold the other gateways' batches (journal/late-dense-rounds.md).
+        One large batch must suffice, so it waits for that job. But the margin's few jobs can end long after
+        the expected quorum, and must not hold the other gateways' batches (journal/late-dense-rounds.md).
         """
         forecast = self.forecast
         progress, options = forecast.tally.progress, forecast.tally.candidates.options

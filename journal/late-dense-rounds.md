@@ -1,0 +1,55 @@
+# Why a late dense round got later
+
+## The question for separate machines
+
+`dense_million --incompressible` took 60 s on three machines of 2 cores, but up to 238 s once a machine was lost. [The first runs](overload-at-full-size.md) blamed further batches, without a trace.
+A scaled fleet has the fixed costs of the full one and a fraction of its batches, so it cannot show which of them binds. So: where does such a round spend its time at full size, and do the changes hold on 6, 7 and 12 machines, and with 10 million sensors?
+
+The method is that of the first runs. Each worker also logged its plans, admissions and commit phases. The hypervisor withheld 4 to 45% of the machines' time, and one Python loop took 42 to 109 ms, depending on the machine. Each figure is one round.
+
+## The guess was wrong
+
+With the leader killed after 25 s, the round took 109 s, with only 1.07 batches per gateway. The traces and a profile showed four other causes.
+
+| cause | evidence | change |
+| --- | --- | --- |
+| A 4-bit batch was a POST request, on a new connection | Handshakes and HTTP took a third of the event loops' samples while batches arrived. Decoding and summing one takes 1.9 ms, in threads | Batches of up to 256 KiB go on the stream |
+| The upload windows of one machine diverged | One stayed at 2.3 MB for 30 s with 1,040 batches waiting, while its neighbours had 33 MB. All saw the same queue of 10 to 60 ms, and shrank by the same factor | A smaller window tolerates a longer queue, up to 40 ms |
+| A new owner's window started at 4 MB, and grew only with replies | The partitions that were taken over finished last in all four rounds, by up to 25 s | A full window grows by 40% twice a second, while the link has no queue |
+| Spare sensors poll once a round is late, and each poll is relayed at once | A partition answered 250 to 800 reports a second beside 60 batches | While batches wait, replies space a gateway's reports by up to 5 s |
+
+A batch is also sealed only when it is admitted. Before, a job that ended during the wait cost a second batch with one update: 7% more batches after the kill, and 14% at half the CPU. A closed round now also costs no noise budget.
+The price is that a gateway's crash during the wait loses those updates. They were not acknowledged, and a crash during the hold already lost them.
+
+| source | leader killed, s | reports per gateway | batches per gateway | CPU-seconds |
+| --- | --- | --- | --- | --- |
+| before | 109 | 31.9 | 1.07 | 271 |
+| the stream, the tolerance and the late sealing | 74.6; 74.9 with the kill after 40 s | 13.1 | 1.04 | 188 |
+| the same, reading 4 MB of a peer's copy per iteration instead of 256 kB, on slower machines | 97.2; 74.3 | 21.0; 12.4 | 1.04 | 248; 199 |
+| the second row, the growth and the gap between reports | 69.8 | 9.2 | 1.01 | 192 |
+
+The changes of one row were not measured apart. Larger reads gained nothing, and were dropped: the event loops were short of CPU, not of turns.
+
+## Three faults of the plan
+
+- **Waiting reports looked like outages.** With all replicas at 30% of their CPU, batches went first, reports waited 9 s, and a plan took 570 of 1,221 gateways for down. It then wanted 1,500 further jobs. A backlog of batches now counts as a stall, in which silence is no evidence.
+- **A successor knew no waiting batch.** Its first plan found 21,452 jobs overdue, and added 14%. It now gives large batches 6 s to ask again.
+- **The margin's last jobs held every batch.** On 7 machines, 56 missing updates of 250,000 moved the limit of a partition's plan from 51 to 60 s. Every gateway that reported then kept its batch, and six partitions received none for 5 s.
+  Rounds 2 and 3 took 62 s, and the first 58. A gateway now waits beyond the expected quorum only for its own jobs.
+
+The last change alone, simulated with three seeds:
+
+| fleet | mean publication, s | slowest, s | batches per gateway |
+| --- | --- | --- | --- |
+| 40,000 sensors of `dense_million` at 4 bits, three partitions | 55.6 to 54.5 | 58.4 to 55.4 | 1.000 to 1.000 |
+| the same at 1 bit, one partition | 49.9 to 49.9 | 54.5 to 54.5 | 1.000 to 1.000 |
+| 160,000 of `platform`, three partitions | 13.7 to 13.7 | 15.0 to 14.6 | 1.000 to 1.003 |
+| two farms | 49.2 to 49.2 | 61.1 to 60.9 | 1.000 to 1.042 |
+
+## A link of a tenth of `link_bps`
+
+With the default setting and links of 100 Mbit/s, limited outside the machines, a round published after 207 s. But the version started at ten times the link's rate, and the pacer's floor was the whole link.
+etcd lost its leader, streams closed, and gateways fetched 2.3 times the version. It took 329 s, with 23 changes of a healthy owner.
+The floor is now 2%, and a version starts at 5% if the uploads had filled the link: 273 s, 1.4 times the version, and 14 changes.
+
+Those 14 remain. They begin 4 s after the first upload, with windows of 8 MB. The link drops packets at a short queue, so the least of five probes shows little of it. Measuring the link's rate while the cluster is idle would avoid the overshoot. It is not built.
