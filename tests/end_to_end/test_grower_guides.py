@@ -112,7 +112,7 @@ def test_dense_custom_model_trains_from_its_initial_weights(tmp_path):
 def test_pytorch_network_trains_and_exports_its_state_dictionary(tmp_path):
     with GuideShell("docs/how-to/train-a-network.md", tmp_path, DOCUMENTED_PORTS) as shell:
         shell.run_blocks(2)
-        wait_for_forecast(shell, lambda forecast: forecast["model_version"] >= 2)
+        wait_for_forecast(shell, lambda forecast: forecast["model_version"] >= 4)
         output = shell.run_blocks()
         assert "unvalidated" in output and "hyperparameters.decay_rate" in output
         (loss,) = parse_losses(output)
