@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 import pytest
+import structlog
 
 from joulefed.isolation.calls import MAX_REPLY_BYTES, RESULT_TAG
 from joulefed.isolation.sandbox import Sandbox
@@ -28,6 +29,7 @@ from joulefed.learning.trainer import TrainerError
 from joulefed.protocol.settings import ModelSettings
 from tests.support import delivered_trainer
 from tests.support.guide_shell import REPOSITORY
+from tests.support.waiting import wait_until
 
 SETTINGS = ModelSettings(trainer="delivered_trainer:DeliveredTrainer", parameter_count=16, block_size=8)
 DENIED = "raised (PermissionError|FileNotFoundError|OSError)"
@@ -210,6 +212,24 @@ def test_kernel_without_either_mechanism_runs_nothing(tmp_path):
     output = subprocess.check_output(command, cwd=REPOSITORY, text=True)
     assert output.startswith("SandboxError") and "Landlock" in output and "user namespace" in output
     assert not (tmp_path / "created").exists()
+
+
+def test_module_with_the_name_of_a_library_is_explained(tmp_path):
+    shutil.copy(delivered_trainer.__file__, tmp_path / "numpy.py")
+    settings = ModelSettings(trainer="numpy:DeliveredTrainer")
+    with pytest.raises(TrainerError, match="rename the trainer's module"):
+        IsolatedTrainer(settings, TrainerCode(tmp_path, Sandbox())).load_attributes()
+
+
+async def test_output_is_logged_with_the_models_name(tmp_path):
+    with (
+        structlog.testing.capture_logs([structlog.contextvars.merge_contextvars]) as entries,
+        structlog.contextvars.bound_contextvars(model="frost"),
+        closing(Probe(tmp_path, Sandbox())) as probe,
+    ):
+        probe.run_source("print('loss\\x1b0.5')")
+        await wait_until(lambda: entries)
+    assert entries == [{"event": "trainer_output", "line": "loss 0.5", "model": "frost", "log_level": "info"}]
 
 
 def test_missing_module_is_named(probe):

@@ -26,6 +26,19 @@ def test_path_outside_the_directory_is_refused(path):
         Wheel(create_wheel({path: ""}))
 
 
+@pytest.mark.parametrize(
+    ("files", "metadata", "message"),
+    [
+        ({"a": "", "a/b": ""}, "", "both a file and a directory"),
+        ({"a" * 300: ""}, "", "too long"),
+        ({}, "Requires-Dist: numpy; os_name ~= 'abc'\n", "not a valid wheel"),
+    ],
+)
+def test_wheel_that_could_not_be_installed_is_refused(files, metadata, message):
+    with pytest.raises(InputError, match=message):
+        Wheel(create_wheel(files, metadata))
+
+
 def test_oversized_wheels_are_refused():
     with pytest.raises(InputError, match=f"limit of {MAX_PACKAGE_BYTES}"):
         Wheel(
@@ -84,6 +97,7 @@ def test_unpacking_restores_changed_files_and_removes_added_ones(tmp_path):
 def test_trainer_option_finds_the_factory(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "one.py").write_text(TRAINER_SOURCE.format("First"))
+    (tmp_path / "derived.py").write_text(TRAINER_SOURCE.format("Base") + "class Tuned(Base): ...")
     (tmp_path / "broken.py").write_text("def")
     (tmp_path / "my-model.py").write_text("")
     files = {"models/__init__.py": TRAINER_SOURCE.format("A"), "models/second.py": TRAINER_SOURCE.format("B")}
@@ -99,6 +113,7 @@ def test_trainer_option_finds_the_factory(tmp_path, monkeypatch):
     for option, message in {
         "two.whl": r"has models:A, models.second:B: pass --trainer two.whl:\[MODULE:\]FACTORY",
         "two.whl:os:system": "no module 'os'",
+        "derived.py": "has derived:Base, derived:Tuned",
         "absent.py": "absent.py",
         "broken.py": "invalid syntax",
         "my-model.py": "not the name of a module",

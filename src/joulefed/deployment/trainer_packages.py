@@ -6,6 +6,7 @@ import re
 import shutil
 import tempfile
 import time
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -58,30 +59,42 @@ def parse_trainer_file(option: str) -> TrainerPackage | None:
     if ":" in name:
         wheel.check_trainer_name(name)
         return TrainerPackage(data, name)
-    candidates = [
-        f"{module_name}:{factory_name}"
-        for module_name, source in sources.items()
-        for factory_name in _list_factories(module_name, source, name)
-    ]
+    candidates = _list_factories(sources, name)
     if len(candidates) != 1:
         found = ", ".join(candidates) or (f"no {name!r}" if name else "no class with train_slice")
         raise InputError(f"{match['path']} has {found}: pass --trainer {match['path']}:[MODULE:]FACTORY")
     return TrainerPackage(data, candidates[0])
 
 
-def _list_factories(module_name: str, source: bytes, name: str) -> list[str]:
-    """Return the module's definitions of `name`, or without one, its classes that define `train_slice`."""
-    with translate_errors((SyntaxError, ValueError), f"module {module_name}"):
-        statements = ast.parse(source, f"{module_name}.py").body
-    definitions = [node for node in statements if isinstance(node, ast.ClassDef | ast.FunctionDef)]
-    if name:
-        return [node.name for node in definitions if node.name == name]
-    return [
+def _list_factories(sources: Mapping[str, bytes], name: str) -> list[str]:
+    """Return each definition of `name`, or without one, each class that defines or inherits `train_slice`."""
+    definitions = []
+    for module_name, source in sources.items():
+        with translate_errors((SyntaxError, ValueError), f"module {module_name}"):
+            statements = ast.parse(source, f"{module_name}.py").body
+        definitions += [
+            (module_name, node) for node in statements if isinstance(node, ast.ClassDef | ast.FunctionDef)
+        ]
+    classes = [node for _, node in definitions if isinstance(node, ast.ClassDef)]
+    names = {name} if name else _find_trainer_classes(classes)
+    return [f"{module_name}:{node.name}" for module_name, node in definitions if node.name in names]
+
+
+def _find_trainer_classes(classes: Sequence[ast.ClassDef]) -> set[str]:
+    names = {
         node.name
-        for node in definitions
-        if isinstance(node, ast.ClassDef)
-        and any(isinstance(item, ast.FunctionDef) and item.name == "train_slice" for item in node.body)
-    ]
+        for node in classes
+        if any(isinstance(item, ast.FunctionDef) and item.name == "train_slice" for item in node.body)
+    }
+    while True:
+        subclass_names = {
+            node.name
+            for node in classes
+            if any(ast.unparse(base).rpartition(".")[2] in names for base in node.bases)
+        }
+        if subclass_names <= names:
+            return names
+        names |= subclass_names
 
 
 def load_packaged_trainer(data: bytes, settings: ModelSettings) -> IsolatedTrainer:

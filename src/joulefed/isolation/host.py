@@ -10,6 +10,7 @@ import traceback
 from contextlib import suppress
 from typing import Any
 
+from joulefed.errors import InputError
 from joulefed.isolation.call_timer import CallTimeout, CallTimer
 from joulefed.isolation.calls import (
     DESCRIBE_METHOD_NAME,
@@ -22,7 +23,7 @@ from joulefed.isolation.calls import (
     encode_failure,
     encode_result,
 )
-from joulefed.isolation.loading import describe_trainer, load_trainer
+from joulefed.isolation.loading import describe_trainer, is_in_directory, load_trainer
 from joulefed.isolation.sandbox import enter_sandbox
 from joulefed.learning.trial_job import run_trial_job
 
@@ -55,6 +56,11 @@ class _TrainerHost:
             return enter_sandbox(*call.arguments)
         if call.method_name == LOAD_METHOD_NAME:
             settings, *directories = call.arguments
+            module_name = settings.trainer.partition(":")[0].partition(".")[0]
+            if module_name in sys.modules and any(
+                is_in_directory(settings.trainer, path) for path in directories
+            ):
+                raise InputError(f"{module_name!r} is the name of a library: rename the trainer's module")
             sys.path[:0] = map(str, directories)
             self._trainer = load_trainer(settings)
             return "torch" in sys.modules

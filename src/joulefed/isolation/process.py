@@ -9,6 +9,7 @@ import tempfile
 import threading
 import time
 from contextlib import ExitStack, suppress
+from contextvars import copy_context
 from io import FileIO
 from pathlib import Path
 
@@ -139,16 +140,22 @@ class TrainerProcess:
 
 
 def _start_output_thread() -> int:
-    """Return a pipe to standard error. The descriptor itself may be a terminal to read, or a log to erase."""
+    """Return a pipe to the log. Standard error itself may be a terminal to read, or a file to erase."""
+    import structlog  # Here, because the import would add 0.1 s to every command.
+
     reader, writer = os.pipe()
 
     def copy_lines() -> None:
-        with open(reader, "rb") as file:  # noqa: PTH123
+        with os.fdopen(reader, "rb") as file:
             while line := file.readline(MAX_OUTPUT_LINE_BYTES):
                 text = line.decode(errors="replace").rstrip()
                 text = "".join(character if character.isprintable() else " " for character in text)
                 with suppress(OSError):
-                    os.write(_ERROR_DESCRIPTOR, f"trainer: {text}\n".encode())
+                    if structlog.is_configured():
+                        structlog.get_logger().info("trainer_output", line=text)
+                    else:
+                        os.write(_ERROR_DESCRIPTOR, f"trainer: {text}\n".encode())
 
-    threading.Thread(target=copy_lines, name="trainer-output", daemon=True).start()
+    # The context has the model's name.
+    threading.Thread(target=copy_context().run, args=(copy_lines,), daemon=True).start()
     return writer

@@ -11,7 +11,7 @@ from base64 import urlsafe_b64encode
 from contextlib import suppress
 from email.parser import BytesHeaderParser
 from hashlib import sha256
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 
 from packaging.requirements import Requirement
 from packaging.specifiers import SpecifierSet
@@ -22,8 +22,10 @@ from joulefed.protocol.packages import MAX_PACKAGE_BYTES
 MAX_UNPACKED_BYTES = 2**26
 MAX_FILE_COUNT = 4096
 MAX_PATH_DEPTH = 32
+MAX_NAME_BYTES = 255
+MAX_PATH_BYTES = 1024
 _METADATA_PATH = re.compile(r"[^/]+\.dist-info/METADATA")
-_ARCHIVE_ERRORS = (zipfile.BadZipFile, zlib.error, EOFError, OSError, RuntimeError, ValueError)
+_ARCHIVE_ERRORS = (zipfile.BadZipFile, zlib.error, EOFError, OSError, RuntimeError, ValueError, KeyError)
 
 
 def build_wheel(module_name: str, source: bytes) -> bytes:
@@ -57,7 +59,10 @@ class Wheel:
             if len(metadata_paths) != 1:
                 raise ValueError(f"it has {len(metadata_paths)} files *.dist-info/METADATA, expected 1")
             metadata = BytesHeaderParser().parsebytes(self.files[metadata_paths[0]])
-            self._requirements = [Requirement(str(text)) for text in metadata.get_all("Requires-Dist", [])]
+            requirements = [Requirement(str(text)) for text in metadata.get_all("Requires-Dist", [])]
+            self._requirements = [
+                item for item in requirements if item.marker is None or item.marker.evaluate({"extra": ""})
+            ]
             self._python_versions = SpecifierSet(str(metadata.get("Requires-Python", "")))
         except _ARCHIVE_ERRORS as error:
             raise InputError(f"the package is not a valid wheel: {error}") from error
@@ -84,8 +89,6 @@ class Wheel:
         if not self._python_versions.contains(platform.python_version(), prereleases=True):
             return f"it requires Python {self._python_versions}, and this is {platform.python_version()}"
         for requirement in self._requirements:
-            if requirement.marker is not None and not requirement.marker.evaluate({"extra": ""}):
-                continue
             try:
                 version = importlib.metadata.version(requirement.name)
             except importlib.metadata.PackageNotFoundError:
@@ -120,8 +123,15 @@ def _read_files(data: bytes) -> dict[str, bytes]:
             parts = entry.filename.split("/")
             if {"", ".", ".."} & set(parts) or len(parts) > MAX_PATH_DEPTH or entry.filename in files:
                 raise ValueError(f"the path {entry.filename!r} is repeated, too deep or not below its root")
+            name_bytes = max(len(part.encode()) for part in parts)
+            if name_bytes > MAX_NAME_BYTES or len(entry.filename.encode()) > MAX_PATH_BYTES:
+                raise ValueError(f"the path {entry.filename[:100]!r} is too long")
             if entry.compress_type not in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED):  # Others are unbounded.
                 raise ValueError(f"{entry.filename!r} is neither stored nor deflated")
             with archive.open(entry) as file:
                 files[entry.filename] = file.read(entry.file_size)
-        return files
+    for name in files:
+        for parent in PurePosixPath(name).parents:
+            if str(parent) in files:
+                raise ValueError(f"{str(parent)!r} is both a file and a directory")
+    return files

@@ -74,7 +74,7 @@ def run_command(
     model_options.warn_of_unknown_farms(config, farm_ids)
     message = model_options.describe_role(status, name)
     if request.package:
-        message += f" Gateways fetch its trainer, whose digest is {request.package.digest}."
+        message += f" Gateways fetch {settings.trainer}, whose digest is {request.package.digest}."
     print_outcome(status.get_model(name), as_json, message)
 
 

@@ -204,7 +204,7 @@ class FarmForecaster:
     def _explain_absence(self, entry: CatalogEntry) -> Forecast:
         error = self._gateway.models.errors.get(entry.name)
         return self._build_empty_forecast(
-            f"the gateway cannot run the model: {error}" if error else "the model is starting"
+            f"the gateway cannot run the model ({error.fault})" if error else "the model is starting"
         )
 
     def _choose_result(self, forecaster: ModelForecaster, task: asyncio.Task[Forecast]) -> Forecast:
