@@ -24,10 +24,12 @@ CHANNEL_SCALES = (8.0, 18.0)
 INPUT_COUNT = len(INPUT_OFFSETS_S) * len(CHANNEL_MEANS)
 ENCODER_WIDTH = 32
 HIDDEN_WIDTHS = (512, 512, 384)
-ENCODER_SIGMA = 2.0
-HIDDEN_GAIN = 4.0  # LayerNorm removes the scale of the weights, and large ones tolerate the gateways' noise.
-HIDDEN_BIAS_SIGMA = 1.2  # Without a first bias, LayerNorm would remove the magnitude of the features.
-HYPERPARAMETERS = {"learning_rate": 0.08, "decay_rate": 0.0, "step_count": 4}
+ENCODER_WEIGHT_SIGMA = 3.0
+ENCODER_BIAS_SIGMA = 1.5
+HIDDEN_GAIN = 12.0  # LayerNorm removes the scale of the weights, and large ones tolerate the gateways' noise.
+HIDDEN_BIAS_SIGMA = 3.6  # Without a first bias, LayerNorm would remove the magnitude of the features.
+ACTIVATION_GAIN = 1.5  # The gateways clip each step, and larger features let the output layer move further.
+HYPERPARAMETERS = {"learning_rate": 0.035, "decay_rate": 0.0, "step_count": 8}
 METRIC_RANGES = {"bias": (-1.0, 1.0)}
 DEFAULT_CONTEXT = JobContext(1, HYPERPARAMETERS)
 
@@ -44,6 +46,11 @@ class DailyEncoder(nn.Module):
         return self.linear(hours).tanh().mean(dim=2).flatten(1)
 
 
+class ScaledTanh(nn.Module):
+    def forward(self, inputs):
+        return ACTIVATION_GAIN * inputs.tanh()
+
+
 def build_network(hidden_widths=HIDDEN_WIDTHS):
     """Return the untrained network. Its weights do not depend on PyTorch's random state."""
     generator = np.random.default_rng(0)
@@ -54,14 +61,14 @@ def build_network(hidden_widths=HIDDEN_WIDTHS):
         return layer
 
     encoder = DailyEncoder()
-    draw_weights(encoder.linear, ENCODER_SIGMA, ENCODER_SIGMA)
+    draw_weights(encoder.linear, ENCODER_WEIGHT_SIGMA, ENCODER_BIAS_SIGMA)
     layers = [encoder]
     input_count = 2 * ENCODER_WIDTH
     for index, width in enumerate(hidden_widths):
         bias_sigma = HIDDEN_BIAS_SIGMA if index == 0 else 0
         linear = draw_weights(nn.Linear(input_count, width), HIDDEN_GAIN / math.sqrt(input_count), bias_sigma)
         # Unlike batch normalization, it needs no statistics of a job's examples, which are all of one plot.
-        layers += [linear, nn.LayerNorm(width), nn.Tanh()]
+        layers += [linear, nn.LayerNorm(width), ScaledTanh()]
         input_count = width
     return nn.Sequential(*layers, draw_weights(nn.Linear(input_count, 1), 0, 0), nn.Sigmoid(), nn.Flatten(0))
 

@@ -39,6 +39,7 @@ LOW_BALANCE = 0.1  # Below it they shrink no further, and the model may rest. 32
 STATISTIC_FRACTION = 0.1  # Of a batch's squared signal ratio, if the model has running statistics.
 MAX_STATISTIC_NOISE_STD = 0.1  # In the statistic's unit. The coordinator allows a change of ten times that.
 VERSION_NOISE_SCALE = 0.28  # Of parameter_count ** -0.25, which is about the size of a network's weights.
+FULL_NOISE_BATCH_COUNT = 40  # Per round. Fewer batches have too little signal to correct that much noise.
 _DAY_S = 86400
 _CHUNK_VALUE_COUNT = 2**16
 
@@ -100,6 +101,7 @@ def compute_noise_std(layout: ModelLayout, update_fraction: float, version_noise
     The mean of the round's batches then has `version_noise_std`, however its updates are divided among them.
     """
     default_std = VERSION_NOISE_SCALE * (layout.block_count * layout.block_size) ** -0.25
+    default_std /= math.sqrt(max(FULL_NOISE_BATCH_COUNT * min(update_fraction, 1.0), 1.0))
     noise_std = (version_noise_std or default_std) / math.sqrt(min(update_fraction, 1.0))
     return float(min(noise_std, compute_max_noise_std(version_noise_std)))
 

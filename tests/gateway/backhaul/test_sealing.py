@@ -154,6 +154,12 @@ def test_version_noise_does_not_depend_on_the_division_into_batches():
         assert np.linalg.norm(stds) / 40 == pytest.approx(0.002)
 
 
+def test_default_noise_of_a_version_is_lower_with_few_batches():
+    layout = ModelLayout(2048, 256)
+    stds = [compute_noise_std(layout, 1 / count, None) / math.sqrt(count) for count in (10, 40, 80)]
+    assert stds == pytest.approx([stds[1] / 2, stds[1], stds[1]])
+
+
 def test_statistics_have_their_own_bound_and_other_buffers_carry_nothing():
     update = create_update(NAMED_TABLE, 2.0)
     update.delta[0, :4] = 1e-4
