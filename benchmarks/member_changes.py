@@ -96,12 +96,19 @@ async def measure_step(testbed: Testbed, name: str, step: Step, options: argpars
         await step()
         return time.monotonic() - started_at_s
 
-    task, delays_s = asyncio.create_task(run_step()), []
+    task = asyncio.create_task(run_step())
+    delays_s, waits_s = [], []
     while not task.done():
         figures = await measure_round(testbed, RetryingGateway, durations=PhaseDurations(options.lead))
         delays_s.append(round(figures["round_delay_s"], 1))
+        waits_s.append(round(figures["wait_max_s"], 2))
         await asyncio.wait([task], timeout=options.lead)
-    return {"step": name, "duration_s": round(task.result(), 1), "round_delays_s": delays_s}
+    return {
+        "step": name,
+        "duration_s": round(task.result(), 1),
+        "round_delays_s": delays_s,
+        "longest_waits_s": waits_s,
+    }
 
 
 async def measure_changes(options: argparse.Namespace) -> dict:

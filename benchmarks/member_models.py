@@ -10,6 +10,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
 
 from tests.supervisor import test_group_model
+from tests.supervisor.start_gate import test_voter_model
 from tests.supervisor.start_gate.gate_model import GateModel, LostWriteError
 from tests.supervisor.start_gate.growth_model import GrowthModel
 from tests.supervisor.start_gate.test_cluster_lives import run_schedules
@@ -22,9 +23,10 @@ def explore_gate(unreadable_count: int) -> dict[str, int]:
 
 
 def run_seed(seed: int) -> str:
-    """Return the outcome of one schedule of groups, and one of the voters."""
+    """Return the outcome of one schedule each of groups, of their voters, and of a cluster without groups."""
     try:
         test_group_model.run_schedules([seed])
+        test_voter_model.run_schedules([seed])
         return "isolated_start" if run_schedules([seed])["isolated start"] else "recovered"
     except AssertionError as error:
         print(f"seed {seed}: {error}", file=sys.stderr, flush=True)

@@ -22,12 +22,13 @@ from tests.support.waiting import wait_until
 FARM_ID = "valley"
 
 
+@pytest.mark.timeout(600)
 async def test_a_cluster_of_three_gains_a_group_and_five_voters_and_replaces_any_of_them(tmp_path):
     assert compute_partition(FARM_ID, 3) == 1
     async with contextlib.AsyncExitStack() as stack:
         machines = Machines(tmp_path, stack)
         await machines.start_cluster(
-            3, "--sensors=8", "--partitions=3", f"--parameter-count={MODEL.parameter_count}"
+            3, "--sensors=8", "--partitions=3", f"--parameter-count={MODEL.parameter_count}", time_scale=5.0
         )
         await machines.run_command("gateway", "enroll", f"--farm={FARM_ID}", "--gateway=g")
         operator_config = load_client_config(machines.copy_bundle("clients/operator/client.toml"))

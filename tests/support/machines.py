@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -28,11 +29,14 @@ class Machines:
     async def start_pilot(self, *init_options):
         await self.start_cluster(1, *init_options)
 
-    async def start_cluster(self, replica_count, *init_options):
-        """Create a paused cluster of `replica-1` and so on."""
+    async def start_cluster(self, replica_count, *init_options, time_scale=1.0):
+        """Create a paused cluster of `replica-1` and so on. Later replicas inherit `time_scale`."""
         options = (*(f"--replica={self.reserve_address()}" for _ in range(replica_count)), *init_options)
         created = await asyncio.to_thread(run_for_json, "cluster", "init", self.cluster_directory, *options)
         for name in created["replicas"]:
+            if time_scale != 1.0:
+                path = Path(created["replicas"][name])
+                save_config(path, replace(load_config(path, ReplicaConfig), time_scale=time_scale))
             path = self.get_replica_path(name)
             save_config(path, replace(load_config(path, ReplicaConfig), start_paused=True))
             await asyncio.to_thread(run_for_json, "cluster", "bootstrap", "--config", path)

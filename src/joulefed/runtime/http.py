@@ -71,6 +71,10 @@ async def send_http_request(
             return response.status, await response.read()
     except (aiohttp.ClientError, OSError) as error:  # `TimeoutError` is an `OSError` without a message.
         raise UnavailableError(f"{url}: {str(error) or f'no response within {timeout_s:g} s'}") from error
+    except RuntimeError as error:
+        if session.closed:  # A request's handler can outlive the gate driver that it uses.
+            raise UnavailableError(f"{url}: {error}") from error
+        raise
 
 
 async def _read_content(response: aiohttp.ClientResponse, idle_timeout_s: float) -> bytes:

@@ -323,6 +323,8 @@ class Repairer:
         try:
             _, data = await read_with_hedging(peers, ref)
         except final_errors as error:
+            if not {peer.name for peer in peers} <= {peer.name for peer in self._get_peers()}:
+                raise UnavailableError(f"partition {ref.partition} has moved since the listing") from error
             # A retry would not find it either: it has expired since the listing, or is corrupt.
             if self._local.is_retained(ref):
                 logger.warning("blob_not_copied", cause=str(error))
