@@ -13,6 +13,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -31,7 +32,7 @@ from joulefed.config import ClientConfig, ReplicaConfig, load_config, save_confi
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.local import LOOPBACK_HOST
 from joulefed.deployment.ports import reserve_ports
-from joulefed.errors import JoulefedError, UnavailableError
+from joulefed.errors import JoulefedError, UnavailableError, translate_errors
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.membership import Group
 from joulefed.protocol.outcomes import RoundPhase
@@ -56,7 +57,7 @@ PROBE_INTERVAL_S = 0.02
 REQUEST_TIMEOUT_S = 60.0
 DASHBOARD_QUERIES = ("status", "replicas", "rounds", "fleet", "batteries", "comparisons")
 PENDING_TEXT = b"Reading round"
-PHASES = ("healthy", "rounds", "revocations", "group_down", "restore")
+PHASES = ("healthy", "rounds", "revocations", "group_down", "group_frozen", "renewal", "restore")
 
 
 class Cluster:
@@ -85,6 +86,18 @@ class Cluster:
                 os.killpg(process.pid, signal.SIGKILL)
             with lock_data_directory(self.get_data_directory(name), READY_TIMEOUT_S):
                 pass
+
+    @contextmanager
+    def freeze_replicas(self, names: frozenset[str]) -> Iterator[None]:
+        frozen = {name: self.processes.pop(name) for name in names}
+        try:
+            for process in frozen.values():
+                os.killpg(process.pid, signal.SIGSTOP)
+            yield
+        finally:
+            for process in frozen.values():
+                os.killpg(process.pid, signal.SIGCONT)
+            self.processes |= frozen
 
     def get_data_directory(self, name: str) -> Path:
         return self.deployment.get_replica_config_path(name).with_name("data")
@@ -343,6 +356,28 @@ class Run:
         await self._check_refusals()
         return results
 
+    async def measure_group_frozen(self) -> dict:
+        """Unlike a killed replica, a frozen one refuses no connection, so each request to it times out."""
+        await self._pool.call_actors(VisitingGateway.disconnect)
+        with self._cluster.freeze_replicas(self._cluster.choose_lost_group().replica_names):
+            await self._client.get_available_fleet()
+            results = await self.measure_healthy()
+        await self._client.wait_until_ready(READY_TIMEOUT_S)
+        return results
+
+    async def measure_renewal(self) -> dict:
+        """Renew every certificate, and then revoke a gateway, which reads the renewals."""
+        await self._pool.call_actors(VisitingGateway.disconnect)
+        option = ["--cluster", self._cluster.deployment.directory]
+        renewal = ["certificate", "renew", "--within-days=730", "--validity-days=1000", *option]
+        gateway = ["--farm", get_farm_id(self._queried_farm), "--gateway", GATEWAY_ID]
+        commands = {
+            "certificate renew, all": renewal,
+            "certificate renew, none": renewal,
+            "gateway revoke": ["gateway", "revoke", *gateway, *option],
+        }
+        return {label: await time_command(label, item, self._cluster) for label, item in commands.items()}
+
     async def measure_restore(self) -> dict:
         """Lose every disk, and restore a new backup, until the cluster serves again."""
         await self._pool.call_actors(VisitingGateway.disconnect)
@@ -386,12 +421,21 @@ async def create_cluster(directory: Path, options: argparse.Namespace, stack: Ex
     return await time_command("gateway enroll, all", ["gateway", "enroll", path, "--cluster", directory])
 
 
+def reserve_stored_ports(deployment: Deployment, stack: ExitStack) -> None:
+    """Hold the port before each replica's first, as `reserve_ports` did in the run that chose them."""
+    for address in deployment.specification.all_replicas:
+        with translate_errors(OSError, f"another cluster uses the ports of {address.name}"):
+            stack.enter_context(socket.socket()).bind((address.host, address.port - 1))
+
+
 async def measure_commands(options: argparse.Namespace) -> dict:
     results = {}
     with ExitStack() as stack:
         root = options.data_dir or Path(stack.enter_context(tempfile.TemporaryDirectory()))
         directory = root.absolute() / "cluster"
-        if not directory.exists():
+        if directory.exists():
+            reserve_stored_ports(Deployment(directory), stack)
+        else:
             results["gateway enroll, all"] = await create_cluster(directory, options, stack)
         cluster = Cluster(directory)
         stack.callback(cluster.kill_replicas)

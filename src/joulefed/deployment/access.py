@@ -157,7 +157,9 @@ async def _revoke_unrecorded_certificates(
         log = RemoteLog(client)
         farms = await read_restored_serials(log.read_blob, (await log.read_view()).control)
         serials = [serial for name, serial in farms.get(gateway[0], {}).items() if name == gateway[1]]
-    _record_revocations(authority, serials, (await _fetch_renewed_serials(authority, client)).values())
+    _record_revocations(
+        authority, serials, _adopt_renewals(authority, await _fetch_renewals(client)).values()
+    )
     if authority.list_pending_serials():
         await _send_revocations(authority, client)
 
@@ -176,13 +178,23 @@ def _record_revocations(authority: Authority, serials: Sequence[str], groups: It
         _record_high_water_mark(authority, HighWaterMark(0, frozenset(revoked)))
 
 
-async def _fetch_renewed_serials(authority: Authority, client: OperatorClient) -> dict[str, set[str]]:
-    """Record the cluster's renewals as issued, and return by serial number all those of the same key."""
-    log, groups = RemoteLog(client), dict[str, set[str]]()
-    for ref in (await log.read_view()).control.renewals:
-        for item in decode_stored(await log.read_blob(ref), RenewalPage).renewals:
-            if item.serial in groups or authority.adopt_certificate(item.certificate):
-                groups.setdefault(item.serial, {item.serial}).update(item.replaced_serials)
+async def _fetch_renewals(client: OperatorClient) -> list[Renewal]:
+    log = RemoteLog(client)
+    refs = (await log.read_view()).control.renewals
+    return [item for ref in refs for item in decode_stored(await log.read_blob(ref), RenewalPage).renewals]
+
+
+def _adopt_renewals(authority: Authority, renewals: Sequence[Renewal]) -> dict[str, set[str]]:
+    """Record `renewals` as issued, and return by serial number all those of the same key."""
+    issued_serials = {item.serial for item in authority.list_certificates()} if renewals else set()
+    groups: dict[str, set[str]] = {}
+    for item in renewals:
+        if (
+            item.serial in issued_serials
+            or item.serial in groups
+            or authority.adopt_certificate(item.certificate)
+        ):
+            groups.setdefault(item.serial, {item.serial}).update(item.replaced_serials)
     return groups
 
 
@@ -312,22 +324,28 @@ async def send_replica_expiries(authority: Authority, client: OperatorClient) ->
 
 async def renew_keys_in_use(
     authority: Authority, client: OperatorClient, threshold: datetime, validity_days: float
-) -> None:
-    """Extend the certificates with which gateways connect, whose keys need not be those of their bundles."""
-    farms = (await client.get_fleet()).farms
-    serials = {gateway.certificate_serial for farm in farms for gateway in farm.gateways}
+) -> tuple[int, ...]:
+    """Extend the certificates with which gateways connect, whose keys need not be those of their bundles.
+
+    Return the partitions of lost groups, whose gateways are unknown.
+    """
+    fleet = await client.get_available_fleet()
+    serials = {gateway.certificate_serial for farm in fleet.farms for gateway in farm.gateways}
     for certificates in authority.group_unrevoked_by_key(Role.GATEWAY):
         newest = certificates[-1]
         is_in_use = any(item.serial in serials for item in certificates)
         if is_in_use and newest.expiry_unix_s <= threshold.timestamp():
             authority.extend_certificate(authority.load_certificate(newest.serial), validity_days)
+    return fleet.missing_partitions
 
 
 async def send_renewals(authority: Authority, client: OperatorClient) -> None:
     """Replace the cluster's renewals with the longest-lived certificate of each key that has several."""
-    renewals, known_serials = [], {}
+    stored_renewals = []
     with suppress(MissingBlobError):  # These renewals replace it.
-        known_serials = await _fetch_renewed_serials(authority, client)
+        stored_renewals = await _fetch_renewals(client)
+    known_serials = _adopt_renewals(authority, stored_renewals)
+    renewals = []
     for certificates in authority.group_unrevoked_by_key(Role.GATEWAY):
         serials = [item.serial for item in certificates]
         replaced = sorted(
@@ -336,6 +354,8 @@ async def send_renewals(authority: Authority, client: OperatorClient) -> None:
         for start in range(0, len(replaced), MAX_REPLACED_SERIALS):
             data = authority.load_certificate(serials[-1]).public_bytes(Encoding.DER)
             renewals.append(Renewal(serials[-1], data, replaced[start : start + MAX_REPLACED_SERIALS]))
+    if renewals == stored_renewals:  # Every worker would read them again.
+        return
     for start in range(0, len(renewals), MAX_RENEWALS_PER_PAGE):
         page = Renewals(renewals[start : start + MAX_RENEWALS_PER_PAGE], is_first_page=start == 0)
         await client.call_endpoint(endpoints.RENEW, page)

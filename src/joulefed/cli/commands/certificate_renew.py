@@ -9,6 +9,7 @@ from joulefed.cli.connection import call_cluster
 from joulefed.cli.deployment_options import ClusterOption, OperatorConfigOption
 from joulefed.cli.output import JsonOption, print_json, print_notes
 from joulefed.client.operator import OperatorClient
+from joulefed.client.replicas import describe_missing_partitions
 from joulefed.deployment.access import renew_keys_in_use, send_renewals, send_replica_expiries
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.certificates import DEFAULT_VALIDITY_DAYS, RENEWAL_DAYS, ROOT_VALIDITY_DAYS
@@ -35,7 +36,9 @@ def run_command(
     gateway_directory, is_sent = cluster_directory / "gateways", False
 
     async def update_cluster(client: OperatorClient) -> None:
-        await renew_keys_in_use(deployment.authority, client, threshold, validity_days)
+        missing_partitions = await renew_keys_in_use(deployment.authority, client, threshold, validity_days)
+        for note in describe_missing_partitions(missing_partitions):
+            print_notes([f"{note}: repeat this command once it is back"])
         await send_renewals(deployment.authority, client)
         await send_replica_expiries(deployment.authority, client)
 

@@ -4,6 +4,7 @@ from joulefed.cli.connection import call_cluster
 from joulefed.cli.model_options import describe_farms, describe_trainer
 from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_notes, print_table
 from joulefed.client.operator import OperatorClient
+from joulefed.client.replicas import describe_missing_partitions
 from joulefed.errors import UnavailableError
 from joulefed.protocol.models import ModelRole
 from joulefed.protocol.operator import ModelComparison, ModelStatus
@@ -18,6 +19,9 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
     if any(model.role is ModelRole.CANDIDATE for model in models):
         try:
             comparisons = call_cluster(config, OperatorClient.compare_models)
+            print_notes(
+                describe_missing_partitions(call_cluster(config, OperatorClient.list_lost_partitions))
+            )
         except UnavailableError as error:
             print_notes([f"the comparisons are unavailable: {error}"])
     if as_json:

@@ -68,9 +68,14 @@ class RenewalSender:
                 self.has_changes.set()
 
     async def _load_renewals(self, refs: tuple[BlobRef, ...], read_blob: BlobReader) -> None:
-        if refs != self._refs:
-            pages = [decode_stored(await read_blob(ref), RenewalPage) for ref in refs]
-            self._renewals = {
-                serial: item for page in pages for item in page.renewals for serial in item.replaced_serials
-            }
-            self._refs = refs
+        """Read only the added pages, because a large fleet's arrive in hundreds of commands."""
+        is_extension = refs[: len(self._refs)] == self._refs
+        renewals: dict[str, Renewal] = {}
+        for ref in refs[len(self._refs) :] if is_extension else refs:
+            page = decode_stored(await read_blob(ref), RenewalPage)
+            renewals.update((serial, item) for item in page.renewals for serial in item.replaced_serials)
+        if is_extension:
+            self._renewals.update(renewals)
+        else:
+            self._renewals = renewals
+        self._refs = refs
