@@ -42,9 +42,9 @@ def run_command(
     if as_json:
         print_json({"gateways": rows, "is_restored": fleet.is_restored})
     elif as_csv:
-        for row in rows:
+        for row, (_, gateway) in zip(rows, gateways, strict=True):
             row["replica_names"] = " ".join(row["replica_names"])
-            row["models"] = _format_models(row["models"])
+            row["models"] = _format_models(gateway)
         keys = ("farm_id", *GatewayLoad.__struct_fields__)
         SpreadsheetWriter(get_result_stream(), keys).write_columns(
             *([row[key] for row in rows] for key in keys)
