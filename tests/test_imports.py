@@ -29,7 +29,7 @@ LAYERS = [
 SUBPACKAGE_LAYERS = {
     "coordinator": (
         "api worker api.metrics log worker.views worker.transactions worker.cluster_clock "
-        "state log.formats log.records log.catalog"
+        "log.control_pages state log.formats log.records log.catalog"
     ),
     "gateway": "forecast mqtt coap jobs backhaul store backhaul.round_tracker round",
     "simulation": "processes virtual reporting world",

@@ -306,7 +306,7 @@ async def test_doctor_and_dashboard_complete_a_restore(pilot, tmp_path):
 
     assert (await pilot.restore_backup(tmp_path / "backup")).awaits_revocations
     async with asyncio.timeout(TIMEOUT_S), asyncio.TaskGroup() as tasks:
-        task = tasks.create_task(dashboard._serve_forever(pilot.operator_path, 0, None))
+        task = tasks.create_task(dashboard._serve_forever(pilot.operator_path, 0, "default", None))
         while (await pilot.wait_until_ready()).awaits_revocations:
             await asyncio.sleep(0.1)
         task.cancel()

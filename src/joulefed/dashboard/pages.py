@@ -9,9 +9,15 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from joulefed.deployment.fleet_checks import MAX_SILENCE_S
 from joulefed.gateway.wall_clock import format_duration
-from joulefed.protocol.operator import FarmStatus, Fleet, GatewayLoad, GatewayRound, RoundExplanation
+from joulefed.protocol.operator import (
+    MAX_GATEWAY_SILENCE_S,
+    FarmStatus,
+    Fleet,
+    GatewayLoad,
+    GatewayRound,
+    RoundExplanation,
+)
 from joulefed.protocol.ordering import compute_natural_key
 
 ItemT = TypeVar("ItemT")
@@ -113,7 +119,7 @@ def _find_gateway_fault(gateway: GatewayLoad) -> str | None:
         return None
     if (gateway.certificate_expiry_unix_s or math.inf) < time.time():
         return "its certificate has expired"
-    if gateway.last_contact_s is not None and gateway.last_contact_s > MAX_SILENCE_S:
+    if gateway.last_contact_s is not None and gateway.last_contact_s > MAX_GATEWAY_SILENCE_S:
         return f"no contact for {format_duration(gateway.last_contact_s)}"
     if gateway.broker_fault:
         return f"MQTT fault ({gateway.broker_fault.replace('_', ' ')})"

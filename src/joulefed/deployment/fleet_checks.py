@@ -25,7 +25,7 @@ from joulefed.gateway.wall_clock import describe_offset, format_duration
 from joulefed.learning.labels import POLICY_FIXES
 from joulefed.protocol.identity import Role
 from joulefed.protocol.models import DEFAULT_MODEL_NAME
-from joulefed.protocol.operator import Fleet, GatewayLoad
+from joulefed.protocol.operator import MAX_GATEWAY_SILENCE_S, Fleet, GatewayLoad
 from joulefed.protocol.ordering import compute_natural_key
 from joulefed.protocol.sensor_energy import DAY_S
 from joulefed.protocol.settings import RoundSettings
@@ -35,7 +35,6 @@ MAX_NAME_COUNT = 20
 # The root of the farms' squared signal ratios, below which a model hardly learns (journal/update-noise.md).
 MIN_FLEET_SIGNAL_RATIO = 10.0
 NOISE_PROTOCOL_VERSION = 4
-MAX_SILENCE_S = DAY_S / 2  # A gateway without sensors only declares its health, up to 9 hours apart.
 
 
 def list_gateways(fleet: Fleet, config_path: Path) -> list[tuple[str, GatewayLoad]]:
@@ -178,9 +177,9 @@ def find_gateway_problems(gateway: GatewayLoad, is_restored: bool = False) -> It
     elif gateway.last_contact_s is None and is_restored:
         fix = "it reconnects at its sensors' next check-in; after that, check its power and backhaul"
         yield build_warning("no contact since the restore", fix)
-    elif gateway.last_contact_s is None or gateway.last_contact_s > MAX_SILENCE_S:
+    elif gateway.last_contact_s is None or gateway.last_contact_s > MAX_GATEWAY_SILENCE_S:
         fix = "install it, or check its power and backhaul; revoke one that is out of service"
-        yield build_warning(f"no contact in the last {format_duration(MAX_SILENCE_S)}", fix)
+        yield build_warning(f"no contact in the last {format_duration(MAX_GATEWAY_SILENCE_S)}", fix)
     if gateway.is_outdated:
         yield build_warning("a release before 0.4.0, which is refused", "upgrade it")
     if describe_offset(gateway.clock_offset_s):

@@ -11,7 +11,7 @@ from joulefed.client.operator import OperatorClient
 from joulefed.deployment.access import read_serials_before_restore
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.certificates import Authority
-from joulefed.deployment.fleet_checks import MAX_SILENCE_S, list_gateways
+from joulefed.deployment.fleet_checks import list_gateways
 from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.identity import Role
@@ -22,7 +22,7 @@ from joulefed.protocol.membership import (
     count_required_witnesses,
 )
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
-from joulefed.protocol.operator import Fleet, GatewayLoad, ReplicaStatus
+from joulefed.protocol.operator import MAX_GATEWAY_SILENCE_S, Fleet, GatewayLoad, ReplicaStatus
 from joulefed.supervisor.members.steps import LEAVING_STATES
 
 POLL_INTERVAL_S = 0.3
@@ -222,7 +222,7 @@ async def _require_contact(
 
 def _is_silent_or_too_old(gateway: GatewayLoad) -> bool:
     is_too_old = gateway.is_outdated or (gateway.protocol_version or PROTOCOL_VERSION) < MIN_PROTOCOL_VERSION
-    return is_too_old or (gateway.last_contact_s or 0.0) > MAX_SILENCE_S
+    return is_too_old or (gateway.last_contact_s or 0.0) > MAX_GATEWAY_SILENCE_S
 
 
 async def _wait_for_gateways(

@@ -43,6 +43,7 @@ MAX_RENEWALS_PER_PAGE = 400
 MAX_REPLACED_SERIALS = 32
 MAX_PAGED_SERIAL_COUNT = 10_000  # Two such lists fit in a request.
 MAX_RECENT_COMMAND_COUNT = 64  # The cluster recognizes the retry of so many.
+MAX_GATEWAY_SILENCE_S = 43_200.0  # A gateway without sensors only declares its health, up to 9 hours apart.
 ENERGY_BIN_EDGES_J = (0.0, 1.0, 2.0, 3.0, 4.0, 6.0, 8.0, 10.0, 12.0, 15.0, 18.0, 25.0, 100.0, 1000.0)
 
 
