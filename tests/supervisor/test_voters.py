@@ -1,15 +1,21 @@
 """The voters that each command plans, and the order in which they change."""
 
 import random
+import time
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
+from joulefed.coordinator.log.records import ROUND_KEY, encode_stored
 from joulefed.errors import InputError
 from joulefed.protocol.membership import MemberState, ReplicaAddress
+from joulefed.protocol.outcomes import RoundPhase
+from joulefed.storage.metadata import Entry
 from joulefed.supervisor.members import mover, moves, steps, voters
 from joulefed.supervisor.members.steps import MemberReport
 from tests.deployment.test_placement import place_in_zones
+from tests.support.memory_log import MemoryLog
 
 
 class Cluster:
@@ -157,6 +163,21 @@ def test_during_a_round_only_a_dead_voter_leaves():
     cluster.replace_replica("r0")
     assert cluster.take_steps(is_between_rounds=False)[-1] == 4
     assert cluster.membership.moves[0].is_copying
+
+
+def test_a_step_takes_a_short_gap_once_a_whole_gap_has_been_too_short(monkeypatch):
+    def choose_step(round_id, phase):
+        entry = replace(MemoryLog().view.round, round_id=round_id, phase=phase, written_unix_s=time.time())
+        snapshot = {ROUND_KEY: Entry(encode_stored(entry), 1)}
+        return stepper.choose_step(snapshot, cluster.membership, cluster.get_reports())
+
+    monkeypatch.setattr(mover, "MIN_LIST_AGE_S", 0.0)
+    cluster = Cluster("abcabca")
+    cluster.begin_change(moves.remove_spare(cluster.membership, "r6"), "r6")
+    stepper = mover.Mover(time_scale=1e-3)
+    assert not any(choose_step(round_id, RoundPhase.PUBLISHED) for round_id in (5, 6))
+    assert not choose_step(7, RoundPhase.OPEN)
+    assert choose_step(7, RoundPhase.PUBLISHED)
 
 
 def test_a_spare_is_added_and_removed_but_a_replica_of_a_group_is_not():

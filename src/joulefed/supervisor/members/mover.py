@@ -50,6 +50,7 @@ class Mover:
         self._time_scale = time_scale
         self._waiting_generation = -1  # Its next step changes the owners, and waits for a gap between rounds.
         self._waiting_since_s = math.inf
+        self._waiting_round_id = 0
 
     def choose_step(self, snapshot: Snapshot, membership: Membership, reports: Reports) -> Membership | None:
         """`snapshot` has `membership`."""
@@ -64,12 +65,18 @@ class Mover:
         return following if following and self._may_change_owners(snapshot, membership) else None
 
     def _may_change_owners(self, snapshot: Snapshot, membership: Membership) -> bool:
-        """Wait until the gateways have fetched a round's version, but for at most one period."""
+        """Wait until the gateways have fetched a round's version, but for at most one period.
+
+        After a whole gap has been too short for that, use the next one, however short.
+        """
+        entry = decode_stored(snapshot[ROUND_KEY].value, RoundEntry)
         if membership.generation != self._waiting_generation:
             self._waiting_generation = membership.generation
             self._waiting_since_s = time.monotonic()
+            self._waiting_round_id = entry.round_id
         waited_s = time.monotonic() - self._waiting_since_s
-        time_scale = self._time_scale
-        entry = decode_stored(snapshot[ROUND_KEY].value, RoundEntry)
-        is_idle = entry.has_ended and abs(time.time() - entry.written_unix_s) * time_scale >= FETCH_PERIOD_S
-        return waited_s >= MIN_LIST_AGE_S and (is_idle or waited_s * time_scale >= entry.settings.period_s)
+        has_fetches = abs(time.time() - entry.written_unix_s) * self._time_scale < FETCH_PERIOD_S
+        is_idle = entry.has_ended and (not has_fetches or entry.round_id > self._waiting_round_id + 1)
+        return waited_s >= MIN_LIST_AGE_S and (
+            is_idle or waited_s * self._time_scale >= entry.settings.period_s
+        )
