@@ -44,7 +44,8 @@ from load.traffic import read_tcp_counters
 IDLE_S = 2 * KEEPALIVE_OPTIONS["TCP_KEEPIDLE"] + 2  # Two per stream.
 DAY_S = 86400
 PERIOD_S = RoundSettings(quorum=1).period_s
-DAEMON_PERIOD_S = 150.0  # The rest of PERIOD_S counts as idle.
+# The rest of PERIOD_S counts as idle. Batches are held for a third of it at most, so long rounds need more.
+DAEMON_PERIOD_S = 150.0
 SETTLE_S = 20.0  # After a round, for the fetches and the last reports of the daemons.
 CHECKPOINT_SETTLE_S = CHECKPOINT_DELAY_S + 5.0
 MEAN_FARM_SIZE = 133
@@ -171,8 +172,9 @@ async def measure_daemons(options: argparse.Namespace) -> dict:
     total_quorum = options.daemons * MEAN_FARM_SIZE // 4
     added_quorum = total_quorum // (3 + options.added_models)
     quorum = total_quorum - options.added_models * added_quorum
+    quorum, added_quorum = options.quorums or (quorum, added_quorum)
     settings = RoundSettings(
-        quorum=quorum, period_s=DAEMON_PERIOD_S, deadline_s=DAEMON_PERIOD_S, force_rounds=True
+        quorum=quorum, period_s=options.period, deadline_s=options.period, force_rounds=True
     )
     generator = np.random.default_rng(options.seed)
     async with AsyncExitStack() as stack:
@@ -222,6 +224,15 @@ if __name__ == "__main__":
     )
     parser.add_argument("--daemons", type=parse_count, help="number of farms; requires PyTorch and ss")
     parser.add_argument("--added-models", type=parse_count, default=0, help="for the daemons")
+    parser.add_argument(
+        "--quorums",
+        type=parse_count,
+        nargs=2,
+        help="the first model's and each added one's; default: a quarter in all",
+    )
+    parser.add_argument(
+        "--period", type=parse_duration, default=DAEMON_PERIOD_S, help="seconds; for the daemons"
+    )
     parser.add_argument("--mqtt", action="store_true", help="the daemons have MQTT sensors, not CoAP ones")
     parser.add_argument("--rounds", type=parse_count, default=CHECKPOINT_ROUND_COUNT + 1)
     parser.add_argument("--idle", type=parse_duration, default=IDLE_S, help="seconds, within the period")
