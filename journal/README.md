@@ -143,6 +143,7 @@ Add any other new entry to a list below; `tests/test_docs.py` checks that.
 - [Keeping scouting results on the farm](label-privacy.md)
 - [Where the label key lives](label-key.md)
 - [Noise in a custom model's updates](update-noise.md)
+- [Noise in validation losses](score-noise.md)
 
 ### Simulation and tests
 

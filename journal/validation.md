@@ -96,6 +96,23 @@ The ReLU network with the debiased loss, on ten real gateways for 150 periods (`
 
 No forecast's number fell, and every audit was clean.
 
+## Why no rule meets both goals at ten farms
+
+Rules were replayed on 20 simulated runs of the ReLU network, with other label keys and held-out days, and on 6 of the example. The ReLU network's mean excess is 3.5% from version 4 to 10 and 5% at 20,
+while the example still improves at 30. So one needs an early rest and the other a late one, and 1,800 randomized labels cannot tell them apart.
+
+| rule | ReLU network: mean excess; runs above 4% | example at its first rest: mean; runs above 2% |
+| --- | --- | --- |
+| **1.5 standard errors, 6 versions** | 2.9%; 3 | 2.0%; 3 |
+| 1.93, which corrects for the winsorizing | 3.0%; 2 | 2.2%; 3 |
+| 2.5 | 2.8%; 1 | 2.5%; 3 |
+| 1.5, and at least 0.25% | 2.9%; 1 | 2.4%; 3 |
+| 1.5, 10 versions | 3.0%; 3 | 1.9%; 2 |
+
+The rule stays. The example now takes 8 local steps instead of 4, which gave 1.5% and 2 runs. On three new seeds its week's worst was 1.5, 1.9 and 2.4%, and day 7 had 1.1, 1.5 and 1.8%.
+On ten real gateways for 150 periods, the ReLU network's forecasts had 0.549 to 0.552 from the fourth period on without noise.
+With the default noise they had 0.62 to 0.67, and 0.667 at rest: ten farms have too little signal. That rest came after 24 rounds.
+
 ## Limits
 
 - With one or two scoring farms, one can decide. A majority of bad farms decides in any fleet, and the gateway's own check no longer overrides a selected version.
