@@ -1,10 +1,11 @@
 import numpy as np
 import pytest
 
+from joulefed.planner.selection import target
 from joulefed.planner.selection.target import TimeGrid, decode_curve, encode_curve
 from joulefed.protocol.outcomes import DecisionReason, Mode
 from tests.support.planner_fleet import build_reports
-from tests.support.planner_rounds import commit_reports, create_planner, open_round
+from tests.support.planner_rounds import commit_reports, count_jobs, create_planner, open_round
 
 FAST, SLOW = np.arange(40), np.arange(40, 80)
 
@@ -80,3 +81,18 @@ def test_encoded_curve_is_exact_at_the_target_and_close_elsewhere():
     decoded = decode_curve(encode_curve(curve, 401))
     assert decoded[401] == pytest.approx(curve[401])
     assert decoded == pytest.approx(curve, rel=0.01, abs=0.02)
+
+
+def test_only_a_large_quorum_gets_a_margin_for_bias(monkeypatch):
+    def count_planned_jobs():
+        planner = create_planner(200, capacity=200)
+        open_round(planner, 50, "incremental")
+        for now_s in range(0, 40, 2):
+            commit_reports(planner, build_reports(np.arange(200), (768e3,), 1), float(now_s))
+        return count_jobs(planner)
+
+    job_count = count_planned_jobs()
+    monkeypatch.setattr(target, "BIAS_FRACTION", 0.2)
+    assert count_planned_jobs() == job_count
+    monkeypatch.setattr(target, "MAX_REPAIRED_COUNT", 0)
+    assert count_planned_jobs() > job_count

@@ -21,6 +21,10 @@ POINT_DTYPE = np.dtype([("index", "<u2"), ("count", "<f4")])
 COARSE_INDEXES = np.linspace(0, GRID_POINT_COUNT - 1, 32).astype(np.int64)
 FINE_OFFSETS = np.array([sign * step for step in (0, 1, 2, 3, 4, 6, 8, 11, 15, 20, 27) for sign in (-1, 1)])
 ROUNDING_COUNT = 0.3  # Updates are whole, so an expectation this much lower usually reaches the quorum.
+# Fewer spares ask in time than the forecast expects. In a large fleet that exceeds chance, and each repair
+# takes several slow commits (journal/late-dense-rounds.md). One repair makes up for a small shortfall.
+BIAS_FRACTION = 0.006
+MAX_REPAIRED_COUNT = 150
 PREDICTION_ERROR = 0.5  # The part of the tolerance that is kept for errors about missing sensors.
 # While energy is short or drains recur, a round may outlast the wake window by this fraction of it, or by
 # this multiple of a job if that is less. It then chooses among all sensors.
@@ -71,6 +75,7 @@ class Target:
         committed = sum((np.minimum(updates, count) for updates, count in peers), assigned)
         variances = variance.clip(0) + sum(peer.variance for peer in tally.current_peers)
         margins = sigma_count * np.sqrt(variances + loss_rate * (total - committed).clip(0))
+        bias_count = 0.0 if tally.is_energy_scarce else max(BIAS_FRACTION * quorum - MAX_REPAIRED_COUNT, 0.0)
         quorum_index = int(total.searchsorted(min(quorum - ROUNDING_COUNT, total[-1]) - 1e-9))
 
         # The assigned jobs have used their part of the tolerance.
@@ -86,9 +91,11 @@ class Target:
             tolerance_s = max(tolerance_s, window_s + saving_s - delay_s)
         tolerance_s = max(min(tolerance_s, state.floor_start_s - delay_s), 0.0)
         end_index = grid.find_last_index(times_s[quorum_index] + tolerance_s)
-        index = max(int(np.append((total >= quorum + margins - 1e-9)[:-1], True).argmax()), end_index)
+        has_margin = total >= quorum + margins + bias_count - 1e-9
+        index = max(int(np.append(has_margin[:-1], True).argmax()), end_index)
         missing_count = float(quorum - committed[index])
-        margin_count = compute_margin(missing_count, variances[index], loss_rate, sigma_count)
+        margin_count = compute_margin(missing_count + bias_count, variances[index], loss_rate, sigma_count)
+        margin_count += bias_count
 
         # Partitions share what is missing in proportion to their candidates. The peers' curves are older, so
         # until a new job could have ended, each partition would see only the others' candidates.
