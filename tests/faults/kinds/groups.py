@@ -105,7 +105,7 @@ async def cut_leader_from_group(fault: Fault) -> None:
     harness, membership = fault.harness, fault.harness.operator.membership
     leader_name = harness.find_leader().name
     group = min(
-        (item for item in membership.groups if leader_name not in item.replica_names),
+        (item for item in _list_used_groups(fault) if leader_name not in item.replica_names),
         key=lambda item: len(item.replica_names.intersection(membership.owner_names)),
     )
 
@@ -142,11 +142,15 @@ def _select_zone(fault: Fault) -> list[Replica]:
     return [fault.harness.replicas[name] for name in sorted(lost_names)]
 
 
+def _list_used_groups(fault: Fault) -> list[Group]:
+    return [group for group in fault.harness.operator.membership.groups if _list_farm_ids(fault, group)]
+
+
 def _list_dispensable_groups(fault: Fault) -> list[Group]:
-    """Return the groups without which the voters keep their majority."""
+    """Return the groups with farms, and without which the voters keep their majority."""
     membership = fault.harness.operator.membership
     names = set(membership.owner_names)
-    return [group for group in membership.groups if 2 * len(names - group.replica_names) > len(names)]
+    return [group for group in _list_used_groups(fault) if 2 * len(names - group.replica_names) > len(names)]
 
 
 def _list_replicas(fault: Fault, group: Group) -> list[Replica]:
