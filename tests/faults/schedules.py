@@ -47,6 +47,7 @@ SINGLE_UPDATE_SUMS_BYTES = 4096  # As `max_inline_sums_bytes`, it mixes staged a
 RESTORE_KINDS = {function.__name__ for function in RESTORES} | {
     kind for kind in GROUP_KINDS if kind.startswith("restore_")
 }
+_GROWTH_KIND = "grow_and_resume_first_voters"  # It must be the first step, in a cluster with one group less.
 _COMMON_TRIGGERS = [trigger for trigger in Trigger if trigger is not Trigger.BATCH_WRITTEN]
 _ROUND_TRIGGERS = (Trigger.ANNOUNCED, Trigger.WAKE_STORM, Trigger.UPLOAD_PEAK)
 _STAGING_KINDS = (
@@ -222,7 +223,9 @@ def create_group_schedule(seed: int, chosen_kinds: list[str] | None, replica_cou
             next_after_s,
         )
 
+    grown_setup = replace(setup, replica_count=replica_count - 3)
     if chosen_kinds:
+        setup = grown_setup if chosen_kinds[0] == _GROWTH_KIND else setup
         return Schedule(setup, list(map(create_step, chosen_kinds)), recovers_without_operator=False)
     are_overlapping = generator.random() < 0.5
     steps = [
@@ -232,9 +235,9 @@ def create_group_schedule(seed: int, chosen_kinds: list[str] | None, replica_cou
     kinds = [GROUP_KINDS[seed % len(GROUP_KINDS)], generator.choice(GROUP_KINDS[:3])]
     # The changes come last, because the other kinds choose among the first groups.
     kinds.sort(key=GROUP_KINDS.index)
-    if seed % 7 == 6:
-        setup = replace(setup, replica_count=replica_count - 3)
-        kinds.insert(0, "add_group")
+    if kinds[-1] == _GROWTH_KIND or seed % 7 == 6:
+        setup = grown_setup
+        kinds.insert(0, kinds.pop() if kinds[-1] == _GROWTH_KIND else "add_group")
     return Schedule(setup, [*map(create_step, kinds), *steps], recovers_without_operator=False)
 
 

@@ -50,6 +50,15 @@ class Disk:
         _copy_directory(path or self.copies[-1], self.directory)
         self._mark_all_synced()
 
+    def restore_metadata(self, path: Path) -> None:
+        """Like `restore_copy`, but keep the present blobs."""
+        blobs, kept = self.directory / "blobs", self._copies_directory / "blobs"
+        shutil.move(blobs, kept)
+        self.restore_copy(path)
+        shutil.rmtree(blobs)
+        shutil.move(kept, blobs)
+        self._mark_all_synced()
+
     def corrupt_files(self, pattern: str, fraction: float, generator: random.Random) -> None:
         """Delete, truncate or flip bits in `fraction` of the files that match the glob `pattern`."""
         for path in sorted(self.directory.glob(pattern)):

@@ -13,7 +13,7 @@ from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.membership import Membership
 from joulefed.storage.blobs import list_stored_partitions
 from tests.faults.harness import describe_partitions, retry_until_available
-from tests.faults.injection.network import MAX_PARTITION_COUNT, Flow, Rule
+from tests.faults.injection.network import MAX_PARTITION_COUNT, Flow, Rule, Service
 from tests.faults.injection.replica import Replica
 from tests.faults.kinds import disks, groups, members, restores
 from tests.faults.kinds.fault import Fault
@@ -140,6 +140,49 @@ async def return_drained_group(fault: Fault) -> None:
             replica.start()
         await asyncio.sleep(disks.STALE_MAJORITY_S + fault.duration_s)
     await _wait_until_removed(fault, removed)
+
+
+async def grow_and_resume_first_voters(fault: Fault) -> None:
+    """Two of the first voters return to their state from before the growth, and form their own etcd.
+
+    A bypass of the start gate stands for snapshots of their memory. They keep their blobs, as their group's
+    majority. The other replicas and the clients reach them, but no supervisor can stop them.
+    """
+    harness = fault.harness
+    resumed = [harness.replicas[name] for name in harness.operator.membership.owner_names[:2]]
+    names = {replica.name for replica in resumed}
+    await add_group(fault)
+    membership = harness.operator.membership
+    harness.fleet.state_generation(membership.generation)
+    await fault.require_progress()
+
+    def is_revealing_flow(flow: Flow) -> bool:
+        caller, callee = (flow.receiver, flow.sender) if flow.is_reply else (flow.sender, flow.receiver)
+        is_allowed = flow.service is Service.WORKER or (
+            flow.service is Service.ETCD_CLIENT and callee in names
+        )
+        return (caller in names) != (callee in names) and not is_allowed
+
+    async with fault.lock_all_replicas() as replicas:
+        with harness.record_outage():
+            with harness.network.apply_rule(Rule(is_revealing_flow, 0.0, resets=True)):
+                kill_at_once(resumed)
+                for replica in resumed:
+                    await asyncio.to_thread(replica.disk.restore_metadata, replica.disk.copies[0])
+                    MembershipCache(harness.cluster.replica_configs[replica.name]).path.unlink()
+                    replica.control.planted_bug = b"remove_start_gate"
+                    replica.start()
+                await asyncio.sleep(2 * disks.STALE_MAJORITY_S)
+                starting = next(item for item in replicas if membership.is_storage_only(item.name))
+                await starting.stop_cleanly()
+                starting.start()
+                await asyncio.sleep(2 * disks.STALE_MAJORITY_S)
+            await fault.sleep_for_duration()
+            for replica in resumed:
+                await replica.stop_cleanly()
+                replica.control.planted_bug = starting.control.planted_bug
+                replica.start()
+    await harness.wait_until_ready(*harness.replicas)
 
 
 async def _wait_until_removed(fault: Fault, replicas: Sequence[Replica]) -> None:
@@ -277,4 +320,5 @@ FAULT_KINDS = (
     restore_during_voter_change,
     return_replaced_replica,
     return_drained_group,
+    grow_and_resume_first_voters,
 )
