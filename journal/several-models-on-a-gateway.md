@@ -39,4 +39,4 @@ All ran on three cores of a busy 32-core machine. The figures are GB per farm in
 - The limit is 0.43: four batches of 91 kB together, and one reply of 60 kB with all four steps.
 - Declaring together saves 4 kB a round, or 0.01 GB. It did not cause the rest of the difference: in two rounds of the first run, the large model was short of its quorum, and one gateway sent a second batch of 63 kB.
 - Near the capacity, every job is needed, and those that end after the planned time go out in further batches, 4 s apart. A logged repetition had three batches of the large model from one gateway. That is open.
-- A gateway's 16 or 17 PyTorch processes took 3.5 to 3.9 GB (proportional set size). Forking them from one loaded process would share most of that, and was not tried.
+- A gateway's 16 or 17 PyTorch processes took 3.5 to 3.9 GB (proportional set size). They now share one import, and take 1.2 GB (`trainer-delivery.md`).
