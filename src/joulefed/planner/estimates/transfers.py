@@ -17,9 +17,7 @@ MIN_LARGE_PARAMETER_COUNT = 2**15
 DEFAULT_BACKHAUL_BPS = 2e6
 SATURATING_SIZE_FACTOR = 3  # Times the capacity. More sensors keep a gateway no busier.
 SIZE_JITTER = 0.6  # So that the same farms do not always stop first.
-# Of the round's duration. With longer leads, a full link idles whenever the target moves later.
-MAX_LEAD_FRACTION = 0.12
-MAX_UPLOAD_FRACTION = 0.25
+MAX_LEAD_FRACTION = 0.25  # Of the round's duration.
 # A further batch waits until a round that had its quorum would have been seen to end: this long, and this
 # fraction of the elapsed time at least.
 MIN_GAP_S = 2.5
@@ -40,7 +38,7 @@ class Transfers:
         shares = _rank_gateways(state, self.is_large & state.contacts.table.is_active)
         self.lead_s = self.is_large * drain_s * shares
         backhaul_bps = np.where(table.backhaul_bps > 0, table.backhaul_bps, DEFAULT_BACKHAUL_BPS)
-        self.upload_s = np.minimum(batch_bits / backhaul_bps, MAX_UPLOAD_FRACTION * settings.close_after_s)
+        self.upload_s = np.minimum(batch_bits / backhaul_bps, max_lead_s)
         # Further batches are spread out after the target, so a small shortfall costs few of them.
         base_gap_s = max(MIN_GAP_S, GAP_FRACTION * state.get_elapsed_time(now_s))
         gap_s = np.minimum(base_gap_s * (1 + shares), MAX_GAP_FRACTION * settings.close_after_s)
