@@ -1,7 +1,7 @@
 PYTHON ?= python3
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: demo test test-c lint setup setup-test etcd mosquitto
+.PHONY: demo test test-benchmarks test-c lint setup setup-test etcd mosquitto
 
 demo: setup
 	.venv/bin/joulefed demo $(DEMO_ARGS)
@@ -10,6 +10,9 @@ demo: setup
 test: lint test-c
 	.venv/bin/python -m compileall -q src tests
 	.venv/bin/pytest --numprocesses auto --dist loadfile --no-loadscope-reorder $(PYTEST_ARGS)
+
+test-benchmarks: setup-test
+	.venv/bin/pytest tests/test_benchmarks.py -m benchmark --numprocesses auto --maxprocesses $$(nproc) $(PYTEST_ARGS)
 
 # Like the tests that need another program, these are skipped without it, except in CI.
 test-c: setup-test

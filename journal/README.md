@@ -181,8 +181,9 @@ Add any other new entry to a list below; `tests/test_docs.py` checks that.
 
 ## Removed benchmarks
 
-Some entries name scripts that no current figure uses. Commit 32b9afc3 has them:
+No current figure uses these scripts. Commit 32b9afc3 has them:
 
 - `failover_time.py` and `overload.py`, which the fault options of `wake_storm.py` replace
+- `bad_input.py`, which sent malformed input to every message, command and file
 - `planner_goals.py`, which `scenario_measures.py` replaces
 - `label_inversion.py` and `explanation_load.py`, which each checked one earlier release
