@@ -67,6 +67,38 @@ Tokens in the peers' memory would be unsafe here, because a worker accepts write
 But every worker raises its group's epoch before its first write. So the proof is that epoch's revision, written after the workers have exited, and it is void from the next start on. It needs no new key and no request.
 It is used only if a peer is silent, because a catch-up also verifies files. A peer's restart voids it too, as it does a token.
 
+## The models
+
+`group_model.py` now also plans and changes voters, adds and removes spares, restarts a replica for its role, and hands over. `start_gate/voter_model.py` runs the Raft model on six machines that gain and lose their votes,
+so that a damaged disk can be from an earlier term. 1,200 and 3,000 schedules lost no write, and all recovered. The first finds eleven planted bugs, and the second four.
+Neither has snapshots of memory: that rule has only unit tests with fake etcd members.
+
+One schedule of 140 first failed. A new voter lacked a blob whose one holder was silent while the other's file was corrupt. The steps of any cluster allow that, and repair copies it later, so the model's invariant now does too.
+A spare that is silent during its removal still counts as a lost disk.
+
+## Rounds during a change
+
+`benchmarks/group_changes.py --lead 25`, real processes. Up to seven replicas and the generators shared three cores of a busy 32-core machine. Each replica first had 300 MB of log, and each change began 5 s after an opening,
+so its copy overlapped the peak. One run of each size, with the longest wait of any request in parentheses:
+
+| change | 40,000 sensors | took | 120,000 sensors, `--seed 2` | took |
+| --- | --- | --- | --- | --- |
+| none, five rounds between the others | 46.8 to 48.7 s (0.7 to 1.2) | | 47.5 to 49.3 s (1.2 to 7.5) | |
+| add a group, and two voters | 47.8, 48.7 s (1.3) | 152 s | 48.2, 49.1 s (4.2) | 156 s |
+| replace the running leader | 48.1, 48.7 s (0.9) | 156 s | 48.1, 48.9 s (2.5) | 164 s |
+| replace a voter that is killed in the round | 48.2 s (3.8) | 69 s | 48.6, 49.7 s (5.8) | 155 s |
+| drain a group | 49.4 s (1.8) | 58 s | **58.9**, 48.3 s (7.3) | 168 s |
+
+Every round published exactly its acknowledged updates, and both audits were clean. Most of each duration is the wait for a gap. A replica's supervisor served again 1.2 s after it had learned of its vote.
+
+The one late round ran on saturated cores: each replica's own test got 10 to 27% of a core, and one handed over its partition and etcd's leadership as slow. The copy's share of that was not isolated.
+The throttle counts only the time of a read, so it protects a link, and not a processor that the round already fills. Separate machines were not measured.
+
+A process used to copy its moving partitions one at a time, while the throttle divided its budget by all partitions of the source. Together, three partitions of 30 MB reached a majority in 6.7 to 7.0 s, against 9.8 to 12.2 s
+(three runs each, alternately, on the same three cores). The guess was six times faster, which holds only where the link is the limit.
+
+With rounds that followed each other within 10 s, each step waited for its fallback of a whole period, which was 15 minutes. After one whole gap has been too short, a step now takes the next one.
+
 ## Spares
 
 With 7 or 8 machines, the voters get the spares' share of the partitions, and rank the spares first for them. A gateway's list names them in `preferred_names`; one of 0.4.0 follows the owner's notice instead.

@@ -239,6 +239,8 @@ class Repairer:
         await self._local.delete_expired_blobs(round_id)  # A delayed write can arrive below the floor.
         listings = await self._local.list_file_names([round_id])
         for ref in self._select_retained(round_id, listings[round_id]):
+            if self._peer_set.has_moved_away():  # The listing may precede the deletion.
+                return
             try:
                 size_bytes = len(await self._local.read_blob(ref))
             except UnavailableError:
@@ -323,8 +325,6 @@ class Repairer:
         try:
             _, data = await read_with_hedging(peers, ref)
         except final_errors as error:
-            if not {peer.name for peer in peers} <= {peer.name for peer in self._get_peers()}:
-                raise UnavailableError(f"partition {ref.partition} has moved since the listing") from error
             # A retry would not find it either: it has expired since the listing, or is corrupt.
             if self._local.is_retained(ref):
                 logger.warning("blob_not_copied", cause=str(error))
