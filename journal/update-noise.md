@@ -148,6 +148,7 @@ A farm's noise now depends on its balance, so noised batches are no longer compa
 The first seed at 100 farms misses 6% until the second day, and ends each later day within it. The first seed at 10 farms had 32% and 27% with the full noise, and prompted that rule.
 
 `benchmarks/reading_recovery.py --trials 24` at 1.3 gave at most 8.6 ± 3.8 as the mean of the precisions, for 32 days and 30 sensors. Three of the ten cases had single cells of 11 to 15, with standard errors of 5 to 6.
+On 64 further farms, the dominant day gave 8.2 ± 2.5: 7.8, 12.3 and 12.0 at 32, 8 and 4 bits, and 5.1 at the default of 1 bit. So the finer precisions are at the limit, without a margin.
 
 ## The accountant
 

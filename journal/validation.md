@@ -109,8 +109,8 @@ while the example still improves at 30. So one needs an early rest and the other
 | 1.5, and at least 0.25% | 2.9%; 1 | 2.4%; 3 |
 | 1.5, 10 versions | 3.0%; 3 | 1.9%; 2 |
 
-The rule stays. The example now takes 8 local steps instead of 4, which gave 1.5% and 2 runs. On three new seeds its week's worst was 1.5, 1.9 and 2.4%, and day 7 had 1.1, 1.5 and 1.8%.
-On ten real gateways for 150 periods, the ReLU network's forecasts had 0.549 to 0.552 from the fourth period on without noise.
+The rule stays. The example now takes 8 local steps instead of 4, which gave 1.5% and 2 runs. On three new seeds its week's worst was 1.5, 1.9 and 2.4%, and day 7 had 1.1, 1.5 and 1.8%. At 100 farms one seed had 1.4% and 0.7%.
+On ten real gateways for 150 periods, the ReLU network's forecasts had 0.549 to 0.552 from the fourth period on without noise, and in a second run 0.547 to 0.555 from the fifth.
 With the default noise they had 0.62 to 0.67, and 0.667 at rest: ten farms have too little signal. That rest came after 24 rounds.
 
 ## Limits
