@@ -29,6 +29,7 @@ HOLD_FRACTION, HOLD_MARGIN_S = 0.8, 0.5
 # A first round has no earlier delay to compare with, but so many check-ins make its forecast accurate.
 MIN_MEASURED_COUNT = 5000
 MEASURED_HOLD_FRACTION = 0.85
+MAX_EARLY_LOCAL_FRACTION = 0.02  # Of the jobs. The plans of the first few check-ins give some local ones.
 EARLY_POLL_AIRTIME_FRACTION = 0.4  # Of the longest chosen upload: a shorter one polls as early as possible.
 REPLY_STEP_COUNT = 2.5  # The replies to a burst of reports arrive within this many steps.
 POLL_LEAD_FRACTION = 0.05  # Of the time left: a spare polls this long before its last useful start.
@@ -74,7 +75,7 @@ class Terms:
         elif (
             not previous_s
             and state.arrivals.arrived_count > MIN_MEASURED_COUNT
-            and not progress.is_local.any()
+            and progress.is_local.sum() <= MAX_EARLY_LOCAL_FRACTION * len(progress.is_local)
         ):
             delay_s *= MEASURED_HOLD_FRACTION
         else:  # Only an update shows whether a local job has succeeded.

@@ -63,7 +63,10 @@ def draw_unknown_sensors(
     weights = arrived_counts if lacking_counts is None else lacking_counts
     copy_farms = np.repeat(np.arange(len(weights)), _divide_count(count, weights, random))
     sensors = _draw_originals(arrived[sort_keys(farms[arrived])], arrived_counts, copy_farms, random)
-    return UnknownSensors(sensors, copy_farms, ratio * elapsed_s, is_complete)
+    remaining_s = ratio * elapsed_s
+    if heard_s < arrivals.first_arrival_s + MIN_INTERVAL_S:  # Most check-ins so far are still in transit.
+        remaining_s = min(remaining_s, arrivals.window_s)
+    return UnknownSensors(sensors, copy_farms, remaining_s, is_complete)
 
 
 def count_declared_supply(state: RoundState) -> float:
