@@ -104,6 +104,10 @@ A backup has the pages' content in its manifest. The high-water mark says which 
 A move forgets the certificates that expired over 30 days ago by both the workstation's clock and a replica's. The first design forgot all of them. But a partition lists a revoked gateway until another takes its slot,
 and only the revocation keeps it from raising the alerts for silence and expiry. So those that the cluster still lists stay, which bounds them by the fleet.
 
+Six fault schedules of three replicas moved every revoked gateway to a page (seeds 9108, 9109, 9111, 9112, 9114 and 9116, with the three kinds that revoke). None of their 3,081 revoked requests was served.
+Seed 9116 failed for a fault of the audit that needs no pages. An owner replaces an offer at a revoked gateway with a job at its sibling, and the audit, which did not know that the gateway was disabled, reported that job.
+It now treats such offers as withdrawn from the round before the revocation's mark, and `tests/coordinator/state/test_offers.py` has the case.
+
 | option | why not |
 | --- | --- |
 | Pages as etcd keys | Every supervisor reads all keys every 2 s, which would be megabytes. |

@@ -1,5 +1,6 @@
 """Checks of one partition's log: budgets, capacities, and the admission of each update."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -24,6 +25,7 @@ from joulefed.learning.block_sums import BatchDecoder
 from joulefed.learning.farm_weights import PartitionAccumulator
 from joulefed.learning.validation import find_batch_errors
 from joulefed.planner.ledger.guard import BudgetViolationError, check_plan
+from joulefed.planner.types import Indexes
 from joulefed.protocol.models import get_model_index
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import RoundSettings
@@ -62,7 +64,9 @@ class LogChecker:
         )  # The last, by partition.
         self.violations: list[str] = []
         self._quarantines = [item for item in view.control.exclusions if item.farm_id is not None]
-        self._revoked_serials = set[str]().union(*(item.serials for item in view.control.exclusions))
+        self._revocation_round_ids = {
+            serial: item.start.round_id for item in view.control.exclusions for serial in item.serials
+        }
 
     async def check_partition(self, index: int, round_ids: range) -> int:
         """Replay the partition's rounds in `round_ids`, from the last checkpoint before them.
@@ -191,6 +195,8 @@ class LogChecker:
                 cells = ledger.batteries.is_cell.nonzero()[0]
                 charges_j = np.nextafter(ledger.batteries.reading_j[cells], np.inf)  # The column is rounded.
                 ledger.reports.write_rows(cells, energy_j=charges_j)
+            self._withdraw_revoked_offers(partition, plan.assignments["sensor"], segment.round_id)
+            self._withdraw_revoked_offers(partition, plan.offers["sensor"], segment.round_id)
             try:
                 check_plan(ledger, plan, segment.now_s, checks_retries=checks_retries)
             except BudgetViolationError as error:
@@ -200,11 +206,29 @@ class LogChecker:
             if (farm := partition.registry.farms.get(item.farm_id or "")) and farm.index in farms:
                 yield f"quarantine: farm {item.farm_id!r} was assigned a job"
 
+    def _withdraw_revoked_offers(self, partition: Partition, sensors: Indexes, round_id: int) -> None:
+        """An owner replaces the offers at a revoked gateway, but the log does not record `control`.
+
+        A mark follows its revocation, so it may be in the next round.
+        """
+        if not self._revocation_round_ids:
+            return
+        ledger = partition.ledger
+        bound = np.unique(sensors[ledger.find_bound_sensors(sensors)])
+        if len(bound):
+            revoked = [
+                gateway.index
+                for farm in partition.registry.farms.values()
+                for gateway in farm.gateways.values()
+                if self._revocation_round_ids.get(gateway.entry.serial, math.inf) <= round_id + 1
+            ]
+            ledger.jobs.write_rows(bound[np.isin(ledger.jobs.gateway[bound], revoked)], is_withdrawn=True)
+
     def _check_revocations(self, partition: Partition, segment: StoredSegment) -> Iterator[str]:
         serials = {accepted.serial for accepted in segment.batches} | {
             item.serial for item in segment.gateways
         }
-        if self._revoked_serials.isdisjoint(serials):
+        if self._revocation_round_ids.keys().isdisjoint(serials):
             return
         for item in self._find_exclusions(partition, segment, self._view.control.exclusions):
             for serial in item.serials.intersection(accepted.serial for accepted in segment.batches):

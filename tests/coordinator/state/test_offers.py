@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from joulefed.audit.auditor import audit_log
 from joulefed.coordinator.log.replay import replay_log
 from joulefed.coordinator.state import rounds
+from joulefed.coordinator.state.exclusions import start_exclusions
 from joulefed.coordinator.state.partition import Partition
 from joulefed.errors import UnavailableError
 from joulefed.gateway.round.core import RoundCore
@@ -142,6 +143,21 @@ async def test_holder_is_told_to_release_offloads_above_the_lowered_capacity_of_
     log.send_request(Declare(number, 1, replace(GATEWAY_PROFILE, capacity=capacity)), SENDERS["sibling"])
     kept_count = 3 - len(send_report(log, 2).cancelled_sensor_ids)
     assert kept_count <= capacity and (kept_count == 3) == (capacity == 3)
+
+
+async def test_audit_accepts_a_job_in_place_of_an_offer_only_if_its_gateway_was_revoked(log):
+    assert len(send_report(log, 1).offers) == 3
+    log.connect_gateway(SENDERS["sibling"])
+    unrevoked = log.control
+    log.control = replace(unrevoked, revoked_serials=frozenset([GATEWAY.serial]))
+    log.now_s = log.entry.opened_at_s + 60.0
+    reply = log.send_request(build_check_ins("abc", "sibling", sequence=2), SENDERS["sibling"])
+    assert {decision.gateway_id for decision in reply.decisions} == {"sibling"}
+    log.control = start_exclusions(log.view)  # The mark follows the revocation.
+    assert (await audit_log(log.read_blob, log.view)).violations == []
+    log.control = unrevoked
+    (violation,) = (await audit_log(log.read_blob, log.view)).violations
+    assert "differs from an offer" in violation
 
 
 def test_offers_are_cancelled_when_a_sibling_joins_that_could_not_replace_them(log):
