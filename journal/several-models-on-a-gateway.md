@@ -38,5 +38,14 @@ All ran on three cores of a busy 32-core machine. The figures are GB per farm in
 
 - The limit is 0.43: four batches of 91 kB together, and one reply of 60 kB with all four steps.
 - Declaring together saves 4 kB a round, or 0.01 GB. It did not cause the rest of the difference: in two rounds of the first run, the large model was short of its quorum, and one gateway sent a second batch of 63 kB.
-- Near the capacity, every job is needed, and those that end after the planned time go out in further batches, 4 s apart. A logged repetition had three batches of the large model from one gateway. That is open.
+- Near the capacity, the first guess was that late jobs cause the further batches. Sealing a batch only when it is admitted did not change them, and a log of every request showed why: a hold ends at a third of the deadline.
+  The benchmark's deadline of 150 s ended it at 47 s, and a full gateway has 60 s of jobs. With 300 s, each gateway sent one batch per model. The default is 600 s. The rows below are from two cores, and count 2.7 kB of idle traffic a period.
+
+  | quorums; deadline | rounds | batches per gateway | published model rounds |
+  | --- | --- | --- | --- |
+  | 33 and 3 × 11; 150 s | 0.50, 0.49, 0.49, 0.49, 0.48, 0.49 | 4 in the three rounds that were counted | 24 of 24 |
+  | 66 and 3 × 16; 150 s | 0.30 without `default`, 1.4, 1.3, 1.4 | 13 to 14 | 15 of 16 |
+  | the same; 300 s | 0.51, 0.47, 0.49, 0.50 | 4 in the three rounds that were counted | [15 of 16](bug-scarce-slots-go-to-the-wrong-model.md) |
+
+  The last run sampled the idle traffic for only 30 s. It extrapolated that to 23 kB a period, which would add 0.06 GB.
 - A gateway's 16 or 17 PyTorch processes took 3.5 to 3.9 GB (proportional set size). They now share one import, and take 1.2 GB (`trainer-delivery.md`).

@@ -82,5 +82,5 @@ Three limits were known, and testing them with two partitions showed two more. T
 ## Open
 
 - Priority is applied within a round only.
-- Two quorums that need over 80% of one farm's slots often lose one of them with two partitions, since the first plan has no counts of the peers.
-- A gateway of a split farm sends about two batches per model and round, and over four near its capacity.
+- [Scarce slots can go to the wrong model](bug-scarce-slots-go-to-the-wrong-model.md).
+- A gateway sends further batches for the jobs that end after a third of the deadline.

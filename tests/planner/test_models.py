@@ -128,6 +128,24 @@ def test_trials_share_one_farm_of_a_partitioned_fleet(quorum, min_version_count)
     assert sum(trial_counts) >= min_version_count
 
 
+@pytest.mark.parametrize(
+    "partition_count",
+    [
+        0,
+        pytest.param(
+            2,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-scarce-slots-go-to-the-wrong-model.md"
+            ),
+        ),
+    ],
+)
+def test_two_of_three_trials_publish_on_a_farm_that_can_supply_only_two(partition_count):
+    world = build_trial_world(*["quorum = 25, farm_fraction = 0.45"] * 3)
+    planner = PartitionedPlanner(partition_count) if partition_count else None
+    assert sum(count_versions(run_rounds(world, None, 6, planner)[0])[1:]) >= 10
+
+
 def test_third_model_that_needs_the_same_farm_is_not_pursued_beside_one_that_has_the_whole_fleet():
     models = [ModelQuota(model_id, 25) for model_id in range(1, 5)]
     totals = [ModelForecast(possible_count=400, joint_count=400, joint_offload_count=400)]
