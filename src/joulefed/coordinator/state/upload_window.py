@@ -110,6 +110,10 @@ class UploadWindow:
     def is_link_full(self) -> bool:
         return self._congested_fraction >= FULL_LINK_FRACTION
 
+    @property
+    def may_drop_packets(self) -> bool:
+        return self._congested_fraction >= FULL_LINK_FRACTION / 2
+
     def list_gateways(self) -> list[int]:
         return [upload.gateway for upload in self.uploads.values()]
 

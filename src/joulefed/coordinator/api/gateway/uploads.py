@@ -104,6 +104,8 @@ class UploadAdmission:
                     queue_s = min(queue_s, await self._pacer.measure_queue_delay())
                 await asyncio.sleep(now_s + PROBE_INTERVAL_S - time.monotonic())
             self._window.record_link_state(queue_s, now_s)
+            if self._window.may_drop_packets:
+                self._tracker.loop_lag.record_full_link(now_s)
             if self._window.is_link_full:
                 self._pacer.record_full_link()
             has_backlog = self._window.has_backlog(now_s)
