@@ -53,3 +53,50 @@ etcd lost its leader, streams closed, and gateways fetched 2.3 times the version
 The floor is now 2%, and a version starts at 5% if the uploads had filled the link: 273 s, 1.4 times the version, and 14 changes.
 
 Those 14 remain. They begin 4 s after the first upload, with windows of 8 MB. The link drops packets at a short queue, so the least of five probes shows little of it. Measuring the link's rate while the cluster is idle would avoid the overshoot. It is not built.
+
+## A large quorum's last 0.3%
+
+With 10 million sensors, 60 partitions share 40 commits a second, so each commits every 1.5 s. A second round had 99.7% of its quorum after 52 s, and the rest after 59.
+Fewer spares had asked in time than the forecast expected, by 0.45% of the quorum, where the margin for chance is 0.04%. Each repair took a poll, a commit, a poll, a job and a commit, and delivered about half of what was missing.
+The margin now has a further 0.6% of the quorum, less 150 updates, so quorums up to 25,000 are unchanged. On the same 12 machines, the first three quorums came after 59.0, 53.2 and 48.6 s instead of 64.4, 59.4 and 49.1, for about 1% more jobs.
+
+## Results
+
+Delays are in seconds, until 99% of the gateways hold the version. Every version matched the acknowledged updates. The source gained the changes above between the rows.
+
+| workload | machines × cores | goal | rounds 1, 2, 3 | a machine lost (goal) |
+| --- | --- | --- | --- | --- |
+| `platform` | 3 × 4 | 30 | 22.0, 30.0; 21.1 | 38.1 (40) |
+| `platform_four_models` | 3 × 4, whose network had further cores | 40 | 23.5, 25.8 | 32.3 (50) |
+| `dense_million` | 3 × 2 | 55 | **56.2**, 52.7 | 53.8 (62) |
+| the same, `--incompressible` | 3 × 2 | | 60.8, 59.5, 59.8 | 64.7 |
+| the same | 7 × 2 | 60 | 57.7, 59.1, 57.3 | |
+| twice that fleet | 6 × 2 | | 70.2, 65.7, 63.3 | |
+| four times that fleet | 12 × 2 | 1.2 times that of three | 68.1, 61.7, 61.2 | 75.7 with a zone of four (1.5 times) |
+| `hulda_field`, 10 million sensors | 7 × 8 | 70, then 52 | 64.3, **52.8**, **52.4** | 54.2 (60) |
+| the same, before the margin | 12 × 4 | 70, then 52 | **71.6**, **66.0**, **55.0** | 55.1 (60) |
+| the same, with it | 12 × 4 | | 67.6, **62.5**, **56.9** | |
+
+The third rounds of the same work per machine, until the publication:
+
+| machines | CPU-seconds per machine, whole round | received, Mbit/s | written, GB: least; mean; most |
+| --- | --- | --- | --- |
+| 3 | 46 | 196 to 221 | 1.30; 1.36; 1.47 |
+| 6 | 67 | 172 to 233 | 1.22; 1.42; 1.64 |
+| 12 | 60 | 170 to 260 | 1.15; 1.43; 1.77 |
+
+The mean at 12 machines is 1.05 times that at three, and the most 1.20 times the most. Those are voters, which also store partition 0. The CPU of equal work varied by 40% between machines.
+
+**Ten million sensors miss 52 s.** On 7 machines the quorum came after 48.0 s, the publication 1.0 s later, and the version 3.4 s after that, where the links need 2.3. The generator lagged by 0.4 s at the median.
+On 12, a voter's four cores run etcd, its own partitions and its standbys', and one or two event loops were waiting for a core on average. In the second round with the margin, one voter had a third of its peers' speed, so the close took 5.2 s, and it lost its partitions.
+
+Where the time of the third round on 12 × 2 cores went. The limit is about 55 s:
+
+| | seconds | computing | incoming link | outgoing link |
+| --- | --- | --- | --- | --- |
+| until the last batch (half: 46.0; 90%: 52.2) and the publication | 54.7 | 28 to 62% | 17 to 26% | 11 to 19% |
+| then until 99% hold the version (half: 58.2; 90%: 60.3) | 6.5 | 23 to 40% | 1 to 4% | 83 to 88% |
+
+The farms' radio channels bound the first part, and the links the second. The last tenth of the batches came from farms with twice the sensors, whose leads are shortest.
+
+With all replicas at 30% of their CPU, a later round of `dense_million` took 92 s and 145 CPU-seconds, where 1.8 cores need 81. That is 87% of the best throughput, and was 60%. It preceded the three changes to the plan.
