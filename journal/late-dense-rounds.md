@@ -52,7 +52,19 @@ With the default setting and links of 100 Mbit/s, limited outside the machines, 
 etcd lost its leader, streams closed, and gateways fetched 2.3 times the version. It took 329 s, with 23 changes of a healthy owner.
 The floor is now 2%, and a version starts at 5% if the uploads had filled the link: 273 s, 1.4 times the version, and 14 changes.
 
-Those 14 remain. They begin 4 s after the first upload, with windows of 8 MB. The link drops packets at a short queue, so the least of five probes shows little of it. Measuring the link's rate while the cluster is idle would avoid the overshoot. It is not built.
+Those 14 began 4 s after the first upload. The link drops packets at a short queue, and one dropped packet fails a probe of the owner. A standby whose own link has a queue now waits 6 s longer, as one that is short of CPU does: 253 s, and one change.
+Measuring the link's rate while the cluster is idle would avoid the overshoot altogether. It is not built.
+
+With `link_bps` set to those 100 Mbit/s, the plan spreads the batches over 142 s:
+
+| variant | first round: publication; whole, s | second round | batches per gateway | changes of a healthy owner |
+| --- | --- | --- | --- | --- |
+| before the standby's longer wait | 220; 272 | | 0.99 | 0 |
+| the same, with leads of at most 68 s | 238; 336 | | 1.40 | 9 |
+| the present source | 221; 273 | 157; 216 | 1.33, 0.89 | 0 |
+
+The simulator had preferred the shorter leads, with 152 s every round against 145 to 188. The second round's 6,699 batches need 94 s of the links, and its version 50 s, which is 67% of its time.
+In the first round the links idled from 70 to 150 s, because the target moved later after the early gateways had sent. The plan also prices a gateway's second batch only by its delay, so a late shortfall is filled with batches of one or two updates.
 
 ## A large quorum's last 0.3%
 

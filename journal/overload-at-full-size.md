@@ -67,10 +67,10 @@ The run on 7 says little: the hypervisor withheld 56 to 61% of three machines' t
 In the second run on 12, five machines computed for 58 to 64% of the time and the others for 35 to 50%, for similar bytes. A round ends with its slowest partition, so more machines meet more slow ones.
 After the zone's loss, the survivors' partitions were short of CPU and [their windows shrank](upload-admission.md#the-cores): gateways sent two batches each.
 In the third run, a machine had also been found slow, at 23% of its peers' speed, so one machine served nearly a whole group. Gateways sent three batches each, and 8 healthy owners were replaced.
-Every delay that splits a farm's updates costs another dense batch, which adds to the delay. The next design is to build a batch only when it is admitted.
+Every delay that splits a farm's updates costs another dense batch, which adds to the delay. [Traces](late-dense-rounds.md) later showed that this guess explained little.
 
 ## The first round of `dense_million`
 
 It took 62.6, 63.0, 64.2, 69.3 and 75.1 s, against a goal of 55 and second rounds of 51.6 and 54.4. The simulator gives 53 s.
 The registrations of a million sensors delay the first replies by 2 to 5 s, while the farms' channels are idle. The first plans have heard few gateways, so they forecast a round of over 320 s and accept long uploads:
-the jobs' mean airtime was 1.17 s, against 0.88 s in the second round. The next design is to count the sensors that unheard gateways declared when they connected. It is not built.
+the jobs' mean airtime was 1.17 s, against 0.88 s in the second round. The plan [now counts](first-round.md) the sensors that unheard gateways have declared.
