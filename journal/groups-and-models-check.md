@@ -46,4 +46,4 @@ and a drain of 30 MB did not end in four minutes. A read now counts for at most 
 ## Not checked
 
 Privacy with several models was only read: the labels by kind, the shared noise budget, the comparison and the choice of trainers. That found no leak. A comparison adds two losses per candidate to the validation's,
-which the factor √n of their noise does not count. No schedule restores a cluster with groups.
+which the factor √n of their noise does not count. [A later check](group-schedules-check.md) restores clusters with groups.
