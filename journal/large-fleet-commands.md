@@ -85,7 +85,15 @@ In one run, two rounds then took 79 and 49 s against a limit of 7, with about 60
 
 ### On 32 cores
 
-Not yet measured.
+`wake_storm.py --replicas 30 --cores 24 --share-cores --worker-processes 2 --sensors 1000000 --rounds 3 --lead 20 --settle 15 --idle 60 --seed 71`, one run with 60 partitions:
+
+| round | delay, s | limit, s | the busiest etcd member's peak, cores | CPU-seconds of all machines |
+| --- | --- | --- | --- | --- |
+| 1 | 52.1 | 48.6 | 1.3 | 820 |
+| 2 | 48.7 | 47.6 | 1.3 | 727 |
+| 3 | 48.5 | 47.6 | 1.2 | 643 |
+
+No owner changed, and an idle machine took 0.02 cores. So neither limits the round. But three machines serve that fleet with a sixth of the CPU, since each process follows every partition's commits, and a voter needs a core for etcd alone.
 
 ## Revocations
 
