@@ -126,7 +126,7 @@ async def test_revocation_on_a_full_disk_reaches_the_cluster_and_then_fails(depl
     client = AsyncMock(**{"get_status.return_value.awaits_revocations": False})
     context = AsyncMock(**{"__aenter__.return_value": client, "__aexit__.return_value": False})
     monkeypatch.setattr(access, "OperatorClient", lambda _: context)
-    monkeypatch.setattr(access, "_fetch_renewed_serials", AsyncMock(return_value={}))
+    monkeypatch.setattr(access, "_fetch_renewals", AsyncMock(return_value=[]))
     with expect_full_disk("high-water.json"):
         await access.revoke_serials(authority, config, serials)
     assert client.call_endpoint.await_args_list[0].args[1].serials == serials
@@ -141,7 +141,7 @@ async def test_revocation_completes_a_restore_that_follows_its_status_request(de
     client.call_endpoint.side_effect = [RevocationsPendingError, None]
     context = AsyncMock(**{"__aenter__.return_value": client, "__aexit__.return_value": False})
     monkeypatch.setattr(access, "OperatorClient", lambda _: context)
-    monkeypatch.setattr(access, "_fetch_renewed_serials", AsyncMock(return_value={}))
+    monkeypatch.setattr(access, "_fetch_renewals", AsyncMock(return_value=[]))
     monkeypatch.setattr(access, "_complete_restore", complete_restore := AsyncMock())
     config = load_client_config(deployment.get_client_config_path())
     await access.revoke_serials(deployment.authority, config, [])
