@@ -154,6 +154,18 @@ async def test_retry_at_a_sibling_gets_no_other_job_than_the_unreported_hand_ove
 
 
 @EACH_MODE
+@pytest.mark.parametrize("has_run_job", [False, True])
+async def test_offer_of_a_revoked_gateway_is_replaced_unless_the_sensor_has_run_it(profile, has_run_job):
+    farm = await start_with_offer(profile)
+    assert farm.send_check_in().gateway_id == "g"
+    farm.log.control = replace(farm.log.control, revoked_serials=frozenset([SENDERS["g"].serial]))
+    decision = farm.request_decision(
+        "sibling", goodput_bps={"sibling": 2e6}, last_job_round_id=2 if has_run_job else 1
+    )
+    assert decision.gateway_id == (None if has_run_job else "sibling")
+
+
+@EACH_MODE
 async def test_sensor_that_moves_to_a_sibling_gets_a_job_there_once_its_offer_is_released(profile):
     farm = await start_with_offer(profile)
     while (decision := farm.send_check_in("sibling", goodput_bps={"sibling": 1e6})).mode is Mode.SIT_OUT:

@@ -493,7 +493,7 @@ class Ledger:
         is_bound: Mask = (jobs.update_slots[sensors] != 0) & (jobs.phase[sensors] < _RUNNING)
         is_bound &= self.charges.resolver[sensors] != self.reports.relay[sensors]
         if len(bound := sensors[is_bound]):
-            is_bound[is_bound] = ~self.find_obsolete_offers(bound)
+            is_bound[is_bound] = ~self.find_obsolete_offers(bound) | self.find_settled_jobs(bound)
         return is_bound
 
     def find_obsolete_offers(self, sensors: Indexes) -> Mask:
