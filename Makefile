@@ -12,7 +12,7 @@ test: lint test-c
 	.venv/bin/pytest --numprocesses auto --dist loadfile --no-loadscope-reorder $(PYTEST_ARGS)
 
 test-benchmarks: setup-test
-	.venv/bin/pytest tests/test_benchmarks.py -m benchmark --numprocesses auto --maxprocesses $$(env -u OMP_NUM_THREADS nproc) $(PYTEST_ARGS)
+	.venv/bin/pytest tests/test_benchmarks.py -m benchmark --dist worksteal --numprocesses auto --maxprocesses $$(env -u OMP_NUM_THREADS nproc) $(PYTEST_ARGS)
 
 # Like the tests that need another program, these are skipped without it, except in CI.
 test-c: setup-test

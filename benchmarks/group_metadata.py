@@ -32,7 +32,6 @@ from joulefed.coordinator.state.scheduling import CommitPacer, choose_commit_int
 from joulefed.coordinator.state.takeover import build_liveness_record
 from joulefed.coordinator.worker.heartbeats import HEARTBEAT_FACTOR
 from joulefed.coordinator.worker.views import ViewTracker
-from joulefed.deployment import placement
 from joulefed.deployment.local import LocalCluster
 from joulefed.errors import UnavailableError
 from joulefed.planner.types import PartitionForecast
@@ -48,6 +47,7 @@ from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.supervisor.directory_lock import lock_data_directory
 from joulefed.supervisor.etcd.member import EtcdMember
+from joulefed.supervisor.members import voters
 from joulefed.supervisor.workers import assign_partitions
 from load.command_line import parse_count, parse_duration, run_benchmark
 from load.resources import measure_cpu_time
@@ -122,7 +122,7 @@ def measure_cpu_times(processes: list[psutil.Process]) -> np.ndarray:
 
 
 async def measure_metadata(options: argparse.Namespace) -> dict:
-    placement.VOTER_COUNT = options.voters
+    voters.VOTER_COUNT = options.voters
     tasks = BackgroundTasks()
     latencies_s: list[float] = []
     async with AsyncExitStack() as stack:
@@ -187,7 +187,7 @@ if __name__ == "__main__":
     parser.add_argument("--replicas", type=parse_count, default=30)
     parser.add_argument("--partitions", type=parse_count, default=64)
     parser.add_argument("--cores", type=parse_count, default=2, help="of each replica: its worker processes")
-    parser.add_argument("--voters", type=int, choices=(3, 5), default=placement.VOTER_COUNT)
+    parser.add_argument("--voters", type=int, choices=(3, 5), default=voters.VOTER_COUNT)
     parser.add_argument("--watchers", choices=("all", "workers", "none"), default="all")
     parser.add_argument("--slowdown", type=parse_duration, default=1.0, help="factor on every interval")
     parser.add_argument("--duration", type=parse_duration, default=20.0, help="seconds")

@@ -19,18 +19,17 @@ from quality.synthetic_farms import generate_farms
 TRAINER = create_trainer()
 LAYOUT = TRAINER.layout
 MEMBER_COUNTS = (1, 2, 4, 1, 8, 10, 2, 4)  # Of the samples.
-ROUNDS_PER_SAMPLE = 3
 GROUP_COUNT = 16  # Runs of blocks with a value distribution of their own.
 QUANTILE_COUNT = 256
 
 
-def train_samples() -> list[np.ndarray]:
+def train_samples(rounds_per_sample: int) -> list[np.ndarray]:
     farms = generate_farms(len(MEMBER_COUNTS), seed=1)
     federation = Federation(farms, TRAINER)
     weights = TRAINER.initialize_weights()
     samples = []
     for index, (farm, member_count) in enumerate(zip(farms, MEMBER_COUNTS, strict=True)):
-        round_ids = range(1 + index * ROUNDS_PER_SAMPLE, 1 + (index + 1) * ROUNDS_PER_SAMPLE)
+        round_ids = range(1 + index * rounds_per_sample, 1 + (index + 1) * rounds_per_sample)
         for round_id in round_ids:
             weights = federation.run_round(weights, round_id)
         batch = federation.train_farm(weights, farm, farm.plots[:member_count], round_ids.stop)
@@ -61,7 +60,7 @@ def describe_updates(deltas: list[np.ndarray]) -> dict[str, float]:
 
 
 async def record_statistics(options: argparse.Namespace) -> dict:
-    samples = train_samples()
+    samples = train_samples(options.rounds_per_sample)
     write_statistics(samples, options.output)
     random = np.random.default_rng(1)
     drawn = [dense_gateway.draw_network_update(random, LAYOUT) for _ in range(8 * len(samples))]
@@ -76,4 +75,5 @@ if __name__ == "__main__":
         default=dense_gateway.STATISTICS_PATH,
         help="default: the file that is drawn from",
     )
+    parser.add_argument("--rounds-per-sample", type=int, default=3)
     run_benchmark(parser, record_statistics)

@@ -35,7 +35,6 @@ from quality.memory_ledger import MemoryLedger
 from quality.synthetic_farms import HISTORY_DAY_COUNT, Farm, Plot, generate_farms
 
 DAY_COUNT = 7
-PERIODS_PER_DAY = 96
 
 
 class Period(NamedTuple):
@@ -57,7 +56,7 @@ class ValidatedFederation(Federation):
     def get_training_labels(self, farm: Farm, plot: Plot) -> Observations:
         return split_history(farm.farm_id, super().get_training_labels(farm, plot))[0]
 
-    def simulate_week(self, history_day_count: int) -> list[Period]:
+    def simulate_week(self, history_day_count: int, periods_per_day: int) -> list[Period]:
         state = TrainingState()
         version = 0
         versions = {version: self.trainer.initialize_weights()}
@@ -67,7 +66,7 @@ class ValidatedFederation(Federation):
             self.known_days = slice(HISTORY_DAY_COUNT - history_day_count, HISTORY_DAY_COUNT + day + 1)
             examples = [self._collect_held_out_examples(farm) for farm in self.farms]
             farm_losses: dict[int, list[float]] = {}
-            for period in range(day * PERIODS_PER_DAY, (day + 1) * PERIODS_PER_DAY):
+            for period in range(day * periods_per_day, (day + 1) * periods_per_day):
                 self.time_s = self.settings.period_s * (period + 1)
                 versions = {key: versions[key] for key in {version, *state.kept_versions}}
                 for key in versions.keys() - farm_losses.keys():
@@ -232,6 +231,7 @@ def main() -> None:
     parser.add_argument("--quorum", type=int, help="Default: a quarter of the plots, as in `cluster init`.")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--history-days", type=int, default=HISTORY_DAY_COUNT, help="Of labels at the start.")
+    parser.add_argument("--periods-per-day", type=int, default=96)
     parser.add_argument("--rest-after-versions", type=int, default=DEFAULT_SETTINGS.rest_after_versions)
     parser.add_argument("--defaults", action="store_true", help="Add the default noise and coding.")
     parser.add_argument("--signal-ratio", type=float, default=noise.DEFAULT_SIGNAL_RATIO)
@@ -244,17 +244,18 @@ def main() -> None:
         federation = DefaultFederation(
             farms, settings=settings, seed=arguments.seed, signal_ratio=arguments.signal_ratio
         )
-    periods = federation.simulate_week(arguments.history_days)
+    periods_per_day = arguments.periods_per_day
+    periods = federation.simulate_week(arguments.history_days, periods_per_day)
     central_loss = federation.compute_central_loss()
     excess = (100 * (np.array([period.forecast_loss for period in periods]) / central_loss - 1)).round(2)
     result = {
         "central_loss": round(central_loss, 4),
         "round_count": sum(period.has_round for period in periods),
-        "excess_percent_after_6_hours": excess[PERIODS_PER_DAY // 4],
+        "excess_percent_after_6_hours": excess[periods_per_day // 4],
         "excess_percent_of_best_version": round(100 * (periods[-1].best_loss / central_loss - 1), 2),
-        "excess_percent_by_day": excess[PERIODS_PER_DAY - 1 :: PERIODS_PER_DAY].tolist(),
-        "worst_excess_percent_after_6_hours": excess[PERIODS_PER_DAY // 4 :].max(),
-        "worst_excess_percent_after_1_day": excess[PERIODS_PER_DAY:].max(),
+        "excess_percent_by_day": excess[periods_per_day - 1 :: periods_per_day].tolist(),
+        "worst_excess_percent_after_6_hours": excess[periods_per_day // 4 :].max(),
+        "worst_excess_percent_after_1_day": excess[periods_per_day:].max(),
     }
     print(json.dumps(vars(arguments) | result))
 

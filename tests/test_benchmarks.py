@@ -68,9 +68,9 @@ COMMANDS = [
     "solver_gap.py --instances 1",
     "statistic_recovery.py --trials 2",
     "trainer_delivery.py delivery --wheel-bytes 20000",
-    "update_statistics.py --output statistics.npz",
+    "update_statistics.py --output statistics.npz --rounds-per-sample 0",
     "validated_gateways.py --farms 2 --quorum 2 --periods 2 --period-s 4",
-    "validated_week.py --farms 2 --history-days 7",
+    "validated_week.py --farms 2 --history-days 7 --periods-per-day 1",
     f"wake_storm.py {TINY_ROUND} --replicas 1",
 ]
 SCRIPTS_WITH_OWN_TEST = {"closing_cost.py", "separate_machines.py", "alternatives/committed_sums.py"}
@@ -82,7 +82,7 @@ PATCH_DIRECTORIES = sorted(
 def start_script(command, directory, *import_paths, **options):
     script, *arguments = command.split()
     python_path = os.pathsep.join(map(str, [*import_paths, BENCHMARK_DIRECTORY, os.environ["PYTHONPATH"]]))
-    environment = os.environ | {"PYTHONPATH": python_path, "TMPDIR": str(directory)}
+    environment = os.environ | {"PYTHONPATH": python_path, "TMPDIR": str(directory), "OMP_NUM_THREADS": "1"}
     words = [sys.executable, BENCHMARK_DIRECTORY / script, *arguments]
     return subprocess.Popen(words, cwd=directory, env=environment, text=True, **options)
 
