@@ -57,6 +57,19 @@ In 33017 each replica also compared its speed 20 to 35 times in four minutes, an
 | A farm may always have one job, and the share's fixture | Yes. No round with a quorum below three could have a job otherwise. The planner's page now says so. |
 | Each model's versions, quorums and jobs; `--deferred-checkpoints`; `omit_content_in_open_round` | Yes. |
 
+A later reader of the resulting changes showed, on synthetic histories and with planted bugs, that these checks accept more than the promises do. They are still open:
+
+| check | what it accepts | stricter rule |
+| --- | --- | --- |
+| `saved.no_majority` and the scan of the disks | a batch that follows a split, but is only in the parent's group | only the partition counts of the batch's round |
+| `saved`, with retention | a missing or expired batch of any age | a bound on its age |
+| an added model's share | an excess that the other farms and the farm's own share could have replaced | count that share too |
+| `liveness.abandoned` | a round whose reported updates reach the quorum, although none was acknowledged | count acknowledged updates |
+| the model of groups | one intact copy among the voters, for ever | exclude the partition's replicas, and model the repair |
+| the last drain in `test_group_changes.py` | a stale `groups` in the specification | drain every group |
+| the audit | a replaced offer in the round before its gateway's revocation | log the revocation |
+| the upload window's test | a fixed threshold of 0.1 s for a queue | cases near the thresholds |
+
 ## Attacks
 
 | on | attempt | result |

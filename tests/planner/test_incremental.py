@@ -76,7 +76,7 @@ def test_further_gateways_cost_a_solar_fleet_no_rounds_at_night():
     count = expected.measures.published_count
     assert count <= actual.measures.published_count < 18
     expected_j, actual_j = (sum(item.energy_j for item in run.rounds[:count]) for run in (expected, actual))
-    assert actual_j < 1.07 * expected_j  # Seeds give 0.96 to 1.05.
+    assert actual_j < 1.07 * expected_j  # 39 seeds give 0.93 to 1.072, and 1.02 on average.
     assert actual.measures.energy_per_update_j < 1.05 * expected.measures.energy_per_update_j
 
 
