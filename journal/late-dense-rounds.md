@@ -112,3 +112,14 @@ Where the time of the third round on 12 × 2 cores went. The limit is about 55 s
 The farms' radio channels bound the first part, and the links the second. The last tenth of the batches came from farms with twice the sensors, whose leads are shortest.
 
 With all replicas at 30% of their CPU, a later round of `dense_million` took 92 s and 145 CPU-seconds, where 1.8 cores need 81. That is 87% of the best throughput, and was 60%. It preceded the three changes to the plan.
+
+## Three replicas and a sliced model, against 201b5ab
+
+`wake_storm.py --sensors 1000000 --cores 2 --rounds 3 --lead 20 --settle 12`, with seeds 81 and 82. Both sources ran on one 32-core machine, mostly at the same time, on cores of their own.
+
+| source | first round | its CPU-seconds | later rounds | their CPU-seconds |
+| --- | --- | --- | --- | --- |
+| 201b5ab | 53.2 and 52.5 s | 165 and 168 | 47.3 to 47.9 s | 72.5 to 83.6, mean 78 |
+| with groups and models | 48.5 and 48.7 s | 148 and 147 | 47.3 to 47.9 s | 70.5 to 80.5, mean 77 |
+
+So three machines are no slower than before, and later rounds are no cheaper.
