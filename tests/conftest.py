@@ -41,6 +41,7 @@ CORES_PER_WORKER = 2  # A test's cluster has about ten processes, whose timeouts
 _CPU_LOCK = pytest.StashKey()
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+os.environ.setdefault("OMP_NUM_THREADS", "1")  # PyTorch's threads would spin on every core.
 # joulefed trusts only configured authorities, but importing aiohttp parses the system's in every process.
 os.environ["SSL_CERT_FILE"] = os.devnull
 os.environ["PYTHONPATH"] = os.pathsep.join(

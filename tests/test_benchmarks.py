@@ -82,7 +82,7 @@ PATCH_DIRECTORIES = sorted(
 def start_script(command, directory, *import_paths, **options):
     script, *arguments = command.split()
     python_path = os.pathsep.join(map(str, [*import_paths, BENCHMARK_DIRECTORY, os.environ["PYTHONPATH"]]))
-    environment = os.environ | {"PYTHONPATH": python_path, "TMPDIR": str(directory), "OMP_NUM_THREADS": "1"}
+    environment = os.environ | {"PYTHONPATH": python_path, "TMPDIR": str(directory)}
     words = [sys.executable, BENCHMARK_DIRECTORY / script, *arguments]
     return subprocess.Popen(words, cwd=directory, env=environment, text=True, **options)
 
