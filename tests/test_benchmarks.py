@@ -28,7 +28,7 @@ COMMANDS = [
     "alternatives/etcd_timers.py --idle 1 --elections 1",
     "bad_farms.py --farms 4 --rounds 8 --period-s 3",
     "battery_wear.py --cases half_empty --seeds 1 --processes 1",
-    "c_sensors.py --linux-count 4 --round-count 2 --raw-bytes 12000 --time-scale 10",
+    "c_sensors.py --linux-count 24 --round-count 2 --raw-bytes 12000 --time-scale 10",
     "certificate_renewal.py --gateways 4 --replicas 1 --lifetime 40 --period 4",
     "coding_loss.py --tasks minimum --noise on --farms 2 --jobs 1 --rounds 1 --seeds 1 --processes 1",
     "dense_round.py --gateways 3 --parameters 32768 --rounds 1 --skip-flower",
