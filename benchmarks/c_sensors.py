@@ -10,6 +10,7 @@ import statistics
 import sys
 import tempfile
 from collections import Counter, defaultdict
+from contextlib import suppress
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
@@ -48,7 +49,8 @@ async def restart_gateways(fleet, time_scale):
     for farm_id, round_id in zip(FARM_IDS, RESTART_ROUND_IDS, strict=True):
         await wait_for_round(fleet, round_id)
         await asyncio.sleep(RESTART_AFTER_S / time_scale)
-        await fleet.wait_until(lambda farm_id=farm_id: fleet.count_running_jobs(farm_id, "g1"))
+        with suppress(TimeoutError):  # The line below then reports 0 jobs.
+            await fleet.wait_until(lambda farm_id=farm_id: fleet.count_running_jobs(farm_id, "g1"))
         job_count = fleet.count_running_jobs(farm_id, "g1")
         fleet.gateways[farm_id, "g1"].restart()
         print(f"Round {round_id}: killed gateway g1 of {farm_id} during {job_count} jobs", flush=True)
