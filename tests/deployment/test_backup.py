@@ -24,6 +24,7 @@ from joulefed.runtime.http import create_session, send_http_request
 from joulefed.tls import create_client_context
 from tests.support.in_process_cli import run_for_json
 from tests.support.live_cluster import (
+    EXACT_VALUE,
     connect_gateway,
     create_cluster,
     declare_gateway,
@@ -40,7 +41,7 @@ async def run_round(cluster, backup_directory):
         await operator.wait_until_ready()
         await revoke_serials(cluster.authority, cluster.client_config, [])
         async with await connect_gateway(cluster) as gateway:
-            batch, _ = await publish_round(operator, gateway)
+            batch, _ = await publish_round(operator, gateway, EXACT_VALUE)
         await write_backup(operator, backup_directory)
         return batch, (await operator.fetch_model())[1]
 
@@ -70,7 +71,7 @@ async def test_restores_never_reuse_numbers_and_refuse_damage(tmp_path):
             await asyncio.to_thread(restore_replica, config, backup_directory)
             batch, weights = await run_round(cluster, tmp_path / f"backup-{attempt}")
             assert batch.round_id > previous.round_id + 1 and batch.base_version > previous.base_version + 1
-            assert np.allclose(weights[:2], first_weights[:2] + 0.25)
+            assert np.allclose(weights[:2], first_weights[:2] + EXACT_VALUE)
             async with await connect_gateway(cluster) as gateway:
                 assert await gateway.send_request(previous) == Expired()
             report = await audit_cluster(cluster.client_config)

@@ -22,6 +22,7 @@ from joulefed.runtime.retries import retry_until_available
 from joulefed.storage.factory import open_metadata_store
 from joulefed.supervisor.start_gate.blob_markers import has_stop_proof
 from tests.support.live_cluster import (
+    EXACT_VALUE,
     SENSOR_IDS,
     connect_gateway,
     create_cluster,
@@ -178,9 +179,9 @@ async def test_groups_keep_every_update_through_failures_a_split_and_a_restore(t
         assert not cluster.authority.list_revoked_serials()
         assert list(cluster.replica_configs[STORAGE_ONLY_NAME].data_directory.glob("blobs-before-*"))
         restored_gateway = await stack.enter_async_context(await connect_gateway(cluster, find_farm(5, 6)))
-        batch, _ = await publish_round(operator, restored_gateway)
+        batch, _ = await publish_round(operator, restored_gateway, EXACT_VALUE)
         assert batch.base_version > version
-        assert np.allclose((await operator.fetch_model())[1][:2], weights[:2] + 0.25)
+        assert np.allclose((await operator.fetch_model())[1][:2], weights[:2] + EXACT_VALUE)
         await check_audit(cluster, round_count=1)
 
         # Any one replica can be restored alone.
@@ -198,6 +199,6 @@ async def test_groups_keep_every_update_through_failures_a_split_and_a_restore(t
         await revoke_serials(cluster.authority, cluster.client_config, [])
         await declare_gateway(restored_gateway)
         await restored_gateway.send_request(build_check_ins(SENSOR_IDS))
-        batch, _ = await publish_round(operator, restored_gateway)
+        batch, _ = await publish_round(operator, restored_gateway, EXACT_VALUE)
         assert batch.base_version > version
-        assert np.allclose((await operator.fetch_model())[1][:2], weights[:2] + 0.25)
+        assert np.allclose((await operator.fetch_model())[1][:2], weights[:2] + EXACT_VALUE)

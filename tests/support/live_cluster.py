@@ -12,6 +12,9 @@ from joulefed.protocol.settings import RoundSettings
 from tests.support.messages import CONNECT, GATEWAY_PROFILE, MODEL, build_check_ins, build_constant_batch
 
 SENSOR_IDS = ["s0", "s1", "s2", "s3"]
+# Seven times a power of two, so that a 4-bit step is exact with every seed. A step of 0.25 is rounded down
+# in 1 of 120 rounds, and the seed is the round's number, which a restore takes from the clock.
+EXACT_VALUE = 7 / 32
 
 
 def create_cluster(directory, model=MODEL, **options):
