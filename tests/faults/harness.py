@@ -223,7 +223,8 @@ class Harness:
             [await asyncio.to_thread(read_markers, name, partition) for name in names]
             for partition, names in enumerate(describe_partitions(membership, start_s).partition_names)
         ]
-        self.history.disk_scans.append(DiskScan(start_s, markers, await self.read_payload_floor()))
+        scan = DiskScan(start_s, time.monotonic(), markers, await self.read_payload_floor())
+        self.history.disk_scans.append(scan)
 
     async def start_rounds(self) -> None:
         """Start the replicas and the fleet, and open each round as soon as the previous one has ended."""
@@ -326,9 +327,8 @@ async def open_harness(directory: Path, setup: Setup) -> AsyncIterator[Harness]:
         retention_s=setup.retention_s or 7 * 86400.0,
         **setup.replica_overrides,
     )
-    history = History(
-        settings, model.layout, setup.time_scale, setup.replica_count, may_expire=bool(setup.retention_s)
-    )
+    history = History(settings, model.layout, setup.time_scale, setup.replica_count, setup.partition_count)
+    history.retention_s = setup.retention_s or history.retention_s
     if cluster.seed_membership.groups:
         history.member_lists.append(
             replace(describe_partitions(cluster.seed_membership, 0.0), completed_at_s=0.0)

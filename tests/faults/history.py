@@ -107,6 +107,14 @@ class MemberList(msgspec.Struct):
     partition_names: list[list[str]] = []  # With groups, by partition, in place of `names`.
 
 
+class Split(msgspec.Struct):
+    """A growth of the partition count, from the operator's request until its reply."""
+
+    partition_count: int
+    requested_at_s: float
+    completed_at_s: float = float("inf")
+
+
 class Outage(msgspec.Struct):
     """From a fault that may take the majority of a group, until all replicas are ready again."""
 
@@ -119,6 +127,7 @@ class DiskScan(msgspec.Struct):
     """The batch markers in the blob files of ready replicas. A corrupt replica has None."""
 
     start_s: float
+    end_s: float
     markers: list[list[set[bytes] | None]]  # By partition, for each of its replicas.
     payload_round_id: int = 0  # As in `MemberList`.
 
@@ -203,6 +212,8 @@ class History(msgspec.Struct):
     layout: ModelLayout
     time_scale: float
     replica_count: int
+    partition_count: int = 1  # Before `splits`.
+    retention_s: float = float("inf")  # Scaled seconds.
     started_unix_s: float = msgspec.field(default_factory=time.time)
     clock_jump_s: float = 0.0  # A bound on the scaled seconds that faults have added to the cluster's clock.
     exchanges: list[Exchange] = []
@@ -211,9 +222,9 @@ class History(msgspec.Struct):
     # By replica and batch marker: when an fsync of a file that contains the marker first returned.
     sync_times_s: dict[str, dict[bytes, float]] = {}
     member_lists: list[MemberList] = []  # After each change. The first members are `replica_count` replicas.
+    splits: list[Split] = []
     outages: list[Outage] = []
     disk_scans: list[DiskScan] = []
-    may_expire: bool = False  # Whether retention can delete a round during the run.
     requested_rollbacks: list[int] = []  # The source version of each.
     confirmed_rollbacks: list[int] = []
     measurements: dict[str, list[Measurement]] = {}  # By scripted sensor, oldest first.

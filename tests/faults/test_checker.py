@@ -6,7 +6,7 @@ import zstandard
 from msgspec.structs import replace
 
 from joulefed.protocol import messages
-from joulefed.protocol.codec import compute_batch_digest
+from joulefed.protocol.codec import compute_batch_digest, compute_partition
 from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import DecisionReason, Mode, RefusalReason, RoundPhase
 from joulefed.protocol.sensor_messages import JobState, JobStatus
@@ -25,6 +25,7 @@ from tests.faults.history import (
     Quarantine,
     RaisedReserve,
     RoundOutcome,
+    Split,
 )
 from tests.faults.markers import READING_MARKER, create_marker
 
@@ -36,6 +37,7 @@ MARKER = create_marker(0)
 BATCH = messages.Batch(1, 0, [messages.Member("sensor", 2.0)], bytes(4), np.float64(2).tobytes(), MARKER)
 VERSION_1 = (np.frombuffer(MARKER, "<f4") / 2).tobytes()
 FETCH = messages.FetchModel(0)
+CHILD_PARTITION_COUNT = 5
 
 
 def create_status(round_id, phase=RoundPhase.OPEN, version=0):
@@ -94,10 +96,11 @@ def abandon_round_with_standbys(history):
     history.rounds.insert(0, RoundOutcome(2, RoundPhase.ABANDONED, version=1, quorum=1, update_count=0))
 
 
-def add_idle_sensors(history, round_id, farm_id="farm"):
-    """Seven sensors can afford a job, and check in twice during a round from 1,000 s to 1,570 s."""
-    request = messages.CheckIns(0, [replace(CHECK_IN, sensor_id=f"idle-{number}") for number in range(7)])
-    decisions = [messages.Decision(Mode.SIT_OUT, DecisionReason.NOT_NEEDED, budget_j=9.0)] * 7
+def add_idle_sensors(history, round_id, farm_id="farm", sensor_count=7):
+    """They can afford a job, and check in twice during a round from 1,000 s to 1,570 s."""
+    check_ins = [replace(CHECK_IN, sensor_id=f"idle-{number}") for number in range(sensor_count)]
+    request = messages.CheckIns(0, check_ins)
+    decisions = [messages.Decision(Mode.SIT_OUT, DecisionReason.NOT_NEEDED, budget_j=9.0)] * sensor_count
     for time_s in (1010.0, 1500.0):
         reply = messages.Decisions(
             decisions, replace(create_status(round_id), deadline_after_s=1600 - time_s)
@@ -105,9 +108,9 @@ def add_idle_sensors(history, round_id, farm_id="farm"):
         history.exchanges.append(Exchange(farm_id, "gateway", "a", request, time_s, reply, time_s + 0.1))
 
 
-def abandon_round_with_idle_sensors(history):
+def abandon_round_with_idle_sensors(history, update_count=0):
     add_idle_sensors(history, 2)
-    history.rounds.insert(0, RoundOutcome(2, RoundPhase.ABANDONED, version=1, quorum=1, update_count=0))
+    history.rounds.insert(0, RoundOutcome(2, RoundPhase.ABANDONED, 1, quorum=1, update_count=update_count))
 
 
 def exceed_share_beside_idle_sensors(history, third_connected_at_s=0.0):
@@ -214,7 +217,7 @@ BREACHES = [
     ("saved.no_majority_after_change", lambda history: replace_member(history, 30.0, 40.0)),
     (
         "saved.no_majority_on_disks",
-        lambda history: history.disk_scans.append(DiskScan(50.0, [[{MARKER}, set(), set()]] * 2)),
+        lambda history: history.disk_scans.append(DiskScan(50.0, 51.0, [[{MARKER}, set(), set()]])),
     ),
     ("saved.stored_twice", lambda history: add_acceptance(history, sequence=2)),
     ("saved.stored_twice", lambda history: add_acceptance(history, sums=bytes(8))),
@@ -244,6 +247,7 @@ BREACHES = [
     ("forward.lost_round", lambda history: add_status(history, 2, RoundPhase.OPEN, 1)),
     ("whole.quorum_abandoned", lambda history: change_outcome(history, phase=RoundPhase.ABANDONED)),
     ("liveness.abandoned", abandon_round_with_idle_sensors),
+    ("liveness.abandoned", lambda history: abandon_round_with_idle_sensors(history, update_count=1)),
     ("share.wrong_farm_count", lambda history: change_outcome(history, farm_count=0)),
     ("share.jobs_exceeded", exceed_share_beside_idle_sensors),
     ("access.revoked_stored", store_revoked_batch_without_reply),
@@ -303,6 +307,57 @@ def test_updates_are_unavailable_only_if_their_group_is_lost_at_the_deadline(
     change_outcome(history, phase=RoundPhase.ABANDONED, version=0, abandon_reason="updates_unavailable")
     history.outages.append(outage)
     assert [item.rule for item in check_history(history)] == ["whole.false_unavailability"] * (not is_true)
+
+
+@pytest.mark.parametrize("is_in_parent", [False, True])
+@pytest.mark.parametrize(
+    ("split_times_s", "may_be_in_parent", "may_be_in_child"),
+    [((1.0, 2.0), False, True), ((1.0, 25.0), True, True), ((22.0, 25.0), True, False)],
+)
+def test_batch_counts_only_in_the_partition_of_its_round(
+    history, split_times_s, may_be_in_parent, may_be_in_child, is_in_parent
+):
+    """The batch is acknowledged at 21 s. Only the replicas of the parent, or of the child, have it."""
+    child = compute_partition("farm", CHILD_PARTITION_COUNT)
+    assert child != 0
+    holder = 0 if is_in_parent else child
+    indexes = range(CHILD_PARTITION_COUNT)
+    history.splits.append(Split(CHILD_PARTITION_COUNT, *split_times_s))
+    history.sync_times_s.update(d={}, e={}, f={})
+    names = [list("abc" if index == holder else "def") for index in indexes]
+    history.member_lists = [MemberList([], 0.0, 0.0, 0, names[:1]), MemberList([], 30.0, 31.0, 0, names)]
+    markers = [[{MARKER} if index == holder else set()] * 3 for index in indexes]
+    history.disk_scans.append(DiskScan(50.0, 51.0, markers))
+    is_saved = may_be_in_parent if is_in_parent else may_be_in_child
+    expected_rules = set() if is_saved else {"saved.no_majority_after_change", "saved.no_majority_on_disks"}
+    if not is_in_parent:  # Until the move at 30 s, the child has the replicas of the parent.
+        expected_rules.add("saved.no_majority")
+    assert {violation.rule for violation in check_history(history)} == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("retention_s", "period_s", "clock_jump_s", "is_expired"),
+    [
+        (30.0, 900.0, 0.0, True),
+        (60.0, 900.0, 0.0, False),
+        (60.0, 900.0, 30.0, True),
+        (30.0, 29.0, 0.0, False),
+    ],
+)
+def test_round_expires_only_by_both_the_clock_and_the_number_of_later_rounds(
+    history, retention_s, period_s, clock_jump_s, is_expired
+):
+    """Round 1 has opened after 0 s, and its batch is missing at 40 s. Round 2 is open after that."""
+    history.retention_s, history.clock_jump_s = retention_s, clock_jump_s
+    history.settings = replace(history.settings, period_s=period_s, deadline_s=period_s)
+    add_exchange(history, BATCH, messages.Expired())
+    replace_member(history, 30.0, 40.0)
+    history.disk_scans.append(DiskScan(39.0, 40.0, [[set()] * 3]))
+    add_acceptance(history, round_id=2, sums=bytes(8))
+    rules = {"whole.wrong_answer", "saved.no_majority_after_change", "saved.no_majority_on_disks"}
+    assert rules & {violation.rule for violation in check_history(history)} == (
+        set() if is_expired else rules
+    )
 
 
 def test_correct_history_has_no_violation(history):

@@ -4,14 +4,20 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.protocol import messages
+from joulefed.protocol.codec import compute_batch_digest
 from joulefed.protocol.outcomes import Mode, RoundPhase
 from joulefed.protocol.settings import ModelLayout, RoundSettings
 from tests.faults.checker import check_history
-from tests.faults.history import AddedModel, History, ModelLimit, ModelPart, RoundOutcome
+from tests.faults.checker.evidence import Evidence
+from tests.faults.checker.shares import check_job_shares
+from tests.faults.history import AddedModel, Exchange, History, ModelLimit, ModelPart, RoundOutcome
 from tests.faults.test_checker import (
+    BATCH,
+    CHECK_IN,
     FETCH,
     JOB,
     MARKER,
+    STANDBY,
     VERSION_1,
     add_acceptance,
     add_check_in,
@@ -81,6 +87,34 @@ def test_model_0_may_be_abandoned_beside_idle_sensors_only_at_its_retirement(his
     history.exchanges.append(replace(history.exchanges[-1], sent_at_s=1499.0, received_at_s=1499.1))
     history.model_limits = [ModelLimit(0, [], 1)] * is_retired
     assert [item.rule for item in check_history(history)] == ["liveness.abandoned"] * (not is_retired)
+
+
+@pytest.mark.parametrize(("slot_count", "is_exceeded"), [(8, True), (7, False)])
+def test_share_counts_towards_the_quorum_of_an_added_model(history, slot_count, is_exceeded):
+    """One of three farms supplies the quorum of 12. Its share is 8, and with the margin 16 jobs suffice."""
+    del history.exchanges[:]
+    status = create_status(0, RoundPhase.PUBLISHED)
+
+    def add_prompt_exchange(farm_id, request, reply, time_s):
+        gateway_id = "gateway" if farm_id == "other" else farm_id
+        history.exchanges.append(Exchange(farm_id, gateway_id, "a", request, time_s, reply, time_s + 0.1))
+
+    for farm_id in ("farm", "other", "third"):
+        profile = replace(messages.GatewayProfile(1, 1, 1.0), capacity=slot_count)
+        declaration = messages.Declare(1, 1, profile, models=(messages.ModelDeclaration(1),))
+        add_prompt_exchange(farm_id, messages.Connect(history.layout), messages.Connected(1, status), 0.0)
+        add_prompt_exchange(farm_id, declaration, messages.Declared(status), 1.0)
+    add_idle_sensors(history, 1, "other", sensor_count=12)
+    members = [messages.Member(f"sensor-{number}", 2.0) for number in range(12)]
+    request = messages.CheckIns(0, [replace(CHECK_IN, sensor_id=member.sensor_id) for member in members])
+    for decision, time_s in ((STANDBY, 1020.0), (replace(JOB, gateway_id="farm"), 1501.0)):
+        add_prompt_exchange("farm", request, messages.Decisions([decision] * 12, create_status(1)), time_s)
+    batch = replace(BATCH, model_id=1, members=members)
+    receipt = messages.Receipt(1, 1, compute_batch_digest(batch))
+    add_prompt_exchange("farm", batch, messages.Accepted(receipt), 1510.0)
+    history.rounds[0].farm_count = 3
+    change_part(history, 1, quorum=12, update_count=12)
+    assert len(list(check_job_shares(Evidence(history)))) == is_exceeded
 
 
 def test_history_with_two_models_keeps_every_promise(history):

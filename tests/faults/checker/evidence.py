@@ -27,7 +27,7 @@ from joulefed.protocol.messages import (
 )
 from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import DecisionReason, Mode, RetryCause, RoundPhase
-from tests.faults.history import ANY_REPLICA, Exchange, History, Measurement, ToldJob
+from tests.faults.history import ANY_REPLICA, Exchange, History, Measurement, Split, ToldJob
 
 TOLERANCE_J = 1e-6
 
@@ -134,6 +134,11 @@ class Evidence:
             attempts[compute_digest(exchange.request)].append(exchange)
         self.uploads = {digest: Upload(digest, exchanges) for digest, exchanges in attempts.items()}
         self.acknowledged = [upload for upload in self.uploads.values() if upload.acknowledgements]
+        # By round: bounds on an instant at which it was open, from one batch that it accepted.
+        self._open_intervals_s: dict[int, tuple[float, float]] = {}
+        for upload in sorted(self.acknowledged, key=lambda item: item.acknowledged_at_s):
+            sent_at_s = min(attempt.sent_at_s for attempt in upload.attempts)
+            self._open_intervals_s.setdefault(upload.batch.round_id, (sent_at_s, upload.acknowledged_at_s))
         # The batches of the real gateways, unless a restore has lost their base version.
         self.device_uploads = [
             upload
@@ -224,7 +229,34 @@ class Evidence:
         """Whether retention or a restore can have deleted the round of `batch` by `time_s`."""
         earlier_count = sum(restore_id < batch.round_id for restore_id in self._restore_ids)
         later_times_s = self.history.restored_at_s[earlier_count:]
-        return self.history.may_expire or any(restored_at_s < time_s for restored_at_s in later_times_s)
+        is_restored = any(restored_at_s < time_s for restored_at_s in later_times_s)
+        return is_restored or self._compute_max_age(batch.round_id, time_s) > self.history.retention_s
+
+    def list_partitions(self, upload: Upload) -> set[int]:
+        """Return the partition of an acknowledged batch, or two if a split's call overlapped its round.
+
+        A split takes effect between two rounds, and leaves the earlier ones in the log of the parent.
+        """
+        history = self.history
+        sent_at_s, acknowledged_at_s = self._open_intervals_s[upload.batch.round_id]
+        splits = [Split(history.partition_count, 0.0), *history.splits]
+        ends_s = [*(split.completed_at_s for split in history.splits), float("inf")]
+        farm_hash = int.from_bytes(blake3(upload.attempts[0].farm_id.encode()).digest(8), "little")
+        return {
+            farm_hash % split.partition_count
+            for split, end_s in zip(splits, ends_s, strict=True)
+            if split.requested_at_s < acknowledged_at_s and sent_at_s < end_s
+        }
+
+    def _compute_max_age(self, round_id: int, time_s: float) -> float:
+        """Bound a round's scaled age at `time_s` by the clock, and by the number of later rounds."""
+        history, starts_s = self.history, {key: item[0] for key, item in self._open_intervals_s.items()}
+        opened_after_s = max((start_s for key, start_s in starts_s.items() if key < round_id), default=0.0)
+        newest_id = min((key for key, start_s in starts_s.items() if start_s > time_s), default=float("inf"))
+        return min(
+            (time_s - opened_after_s) * history.time_scale + history.clock_jump_s,
+            (newest_id - round_id) * history.settings.period_s,
+        )
 
     def _repeats_decision(self, job: ToldJob) -> bool:
         return any(

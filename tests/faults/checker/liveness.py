@@ -26,7 +26,12 @@ def check_liveness(evidence: Evidence) -> Iterator[Violation]:
     for outcome in history.rounds:
         has_part = bool(outcome.models and outcome.models[0].phase) and not _is_retired_in(history, outcome)
         part = outcome.models[0] if has_part else outcome
-        if part.phase != RoundPhase.ABANDONED or part.update_count >= part.quorum:  # See `check_quorums`.
+        batches = evidence.acknowledged_by_round[outcome.round_id]
+        update_count = sum(len(batch.members) for batch in batches if not (has_part and batch.model_id))
+        # A higher reported count excuses the round only if no client could learn the outcome of a batch.
+        if part.update_count < part.quorum or outcome.round_id in evidence.unresolved_round_ids:
+            update_count = max(update_count, part.update_count)
+        if part.phase != RoundPhase.ABANDONED or update_count >= part.quorum:  # See `check_quorums`.
             continue
         interval = _find_interval(history, outcome)
         if interval is None and outcome.phase == RoundPhase.PUBLISHED:
@@ -41,7 +46,7 @@ def check_liveness(evidence: Evidence) -> Iterator[Violation]:
             and not history.is_excluded(exchange.farm_id, opened_at_s, closed_at_s)
             for check_in, _, exchange in list_eligible_reports(evidence, outcome.round_id)
         )
-        missing_count = part.quorum - part.update_count
+        missing_count = part.quorum - update_count
         if idle_count >= _SENSORS_PER_UPDATE * missing_count + _SPARE_SENSOR_COUNT:
             yield Violation("liveness.abandoned", f"{outcome} left {idle_count} eligible sensors idle")
 

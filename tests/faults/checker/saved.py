@@ -4,7 +4,6 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
-from blake3 import blake3
 
 from joulefed.protocol.messages import Batch, Expired, Retry
 from joulefed.protocol.operator import RoundKind
@@ -30,9 +29,7 @@ def check_majority_sync(evidence: Evidence) -> Iterator[Violation]:
     lists = [MemberList(list(history.sync_times_s)[: history.replica_count], 0.0, 0.0), *history.member_lists]
     ends_s = [*(item.completed_at_s for item in lists[1:]), float("inf")]
     for upload in evidence.acknowledged:
-        farm_hash = int.from_bytes(blake3(upload.attempts[0].farm_id.encode()).digest(8), "little")
-        # A split leaves the earlier batches in the log of the parent.
-        partitions = {farm_hash % len(item.partition_names) for item in lists if item.partition_names}
+        partitions = evidence.list_partitions(upload)
         for marker in find_markers(upload.batch.sums)[:1]:
             times_s = {
                 name: times_s.get(marker, float("inf")) for name, times_s in history.sync_times_s.items()
@@ -65,11 +62,10 @@ def check_majority_sync(evidence: Evidence) -> Iterator[Violation]:
 def _is_on_majority(
     members: MemberList, partitions: set[int], sync_times_s: dict[str, float], time_s: float
 ) -> bool:
-    lists = [names for index, names in enumerate(members.partition_names) if index in partitions]
-    return any(
-        2 * sum(sync_times_s[name] < time_s for name in names) > len(names)
-        for names in lists or [members.names]
-    )
+    """A partition that has split off since `members` has the replicas of its parent."""
+    partition_names = members.partition_names or [members.names]
+    lists = (partition_names[index % len(partition_names)] for index in partitions)
+    return any(2 * sum(sync_times_s[name] < time_s for name in names) > len(names) for names in lists)
 
 
 def check_disk_scans(evidence: Evidence) -> Iterator[Violation]:
@@ -79,11 +75,15 @@ def check_disk_scans(evidence: Evidence) -> Iterator[Violation]:
             is_due = (
                 upload.acknowledged_at_s < scan.start_s and upload.batch.round_id >= scan.payload_round_id
             )
-            if not is_due or evidence.may_expire(upload.batch, scan.start_s):
+            if not is_due or evidence.may_expire(upload.batch, scan.end_s):
                 continue
             for marker in find_markers(upload.batch.sums)[:1]:
-                holders = [[item is None or marker in item for item in disks] for disks in scan.markers]
-                if not any(2 * sum(flags) > len(flags) for flags in holders):
+                holders = {
+                    index: [item is None or marker in item for item in disks]
+                    for index, disks in enumerate(scan.markers)
+                    if index in evidence.list_partitions(upload)
+                }
+                if not any(2 * sum(flags) > len(flags) for flags in holders.values()):
                     detail = f"at {scan.start_s:.1f}, {upload} has {holders=}, by partition"
                     yield Violation("saved.no_majority_on_disks", detail)
 

@@ -9,6 +9,8 @@ from joulefed.protocol.outcomes import Mode, RoundPhase
 from tests.faults.checker.evidence import Evidence, Report, Violation
 from tests.faults.checker.liveness import find_served_gateways, list_eligible_reports
 
+_SUCCESS_RATE = 0.9  # Of the workload's jobs.
+
 
 def check_farm_counts(evidence: Evidence) -> Iterator[Violation]:
     """A version's `farm_count`, which sets the shares, agrees with the gateways' declarations."""
@@ -64,7 +66,7 @@ def check_job_shares(evidence: Evidence) -> Iterator[Violation]:
             if report.exchange.farm_id != farm_id
             and not history.is_excluded(report.exchange.farm_id, start_s, end_s)
         ]
-        other_count = len(others)
+        other_count, required_count = len(others), outcome.quorum
         if model_id:
             others = [report for report in others if report.exchange.gateway_id in gateway_farms]
             supplies = _count_unused_offloads(evidence, round_id, others, end_s)
@@ -74,7 +76,9 @@ def check_job_shares(evidence: Evidence) -> Iterator[Violation]:
             del supplies[farm_id]
             share = max(int(max(1 / 3, 2 / farm_count) * quorum), 1)
             other_count = sum(min(count, share) for count in supplies.values())
-        if other_count >= (quorum if model_id else outcome.quorum):
+            # The farm's own share counts too, but then the planner may add a margin for lost jobs.
+            required_count = min(quorum, quorum / _SUCCESS_RATE + math.sqrt(quorum) - 1 - share)
+        if other_count >= required_count:
             subject = f"{farm_id} has {update_count} updates of model {model_id} in {outcome}"
             yield Violation("share.jobs_exceeded", f"{subject}, beside {other_count} eligible sensors")
 

@@ -12,7 +12,7 @@ from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.membership import MemberState
 from joulefed.protocol.outcomes import RoundPhase
 from tests.faults.harness import retry_until_available
-from tests.faults.history import MemberList
+from tests.faults.history import MemberList, Split
 from tests.faults.injection.replica import Replica
 from tests.faults.kinds import disks, networks, processes
 from tests.faults.kinds.fault import Fault
@@ -66,8 +66,14 @@ async def grow_partitions(fault: Fault) -> None:
     """One fault races the swap, and another the restart of the workers."""
     harness, operator = fault.harness, fault.harness.operator
     partition_count = 2 * operator.membership.partition_count
+
+    async def request_split() -> None:
+        harness.history.splits.append(split := Split(partition_count, time.monotonic()))
+        await retry_until_available(lambda: operator.grow_partitions(partition_count))
+        split.completed_at_s = time.monotonic()
+
     async with asyncio.TaskGroup() as group:
-        group.create_task(retry_until_available(lambda: operator.grow_partitions(partition_count)))
+        group.create_task(request_split())
         await harness.wait_for_status(RoundPhase.PUBLISHED, RoundPhase.ABANDONED)
         await interrupt_change(fault, "growing")
     await asyncio.sleep(fault.generator.uniform(0, 3))
