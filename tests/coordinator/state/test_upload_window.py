@@ -120,6 +120,19 @@ def test_short_queue_shrinks_only_the_larger_of_two_windows():
     assert windows[1].window_bytes < MAX_WINDOW_BYTES
 
 
+@pytest.mark.parametrize(
+    ("window_bytes", "threshold_s"),
+    [(MAX_WINDOW_BYTES, 0.01), (MAX_WINDOW_BYTES / 2, 0.02), (INITIAL_WINDOW_BYTES, 0.04)],
+)
+@pytest.mark.parametrize("factor", [0.9, 1.1])
+def test_full_window_shrinks_just_above_its_queue_threshold(window_bytes, threshold_s, factor):
+    window = fill_window(2000)
+    window.window_bytes = window_bytes
+    list(window.admit_uploads(UNLIMITED, 0.0))
+    window.record_link_state(factor * threshold_s, 0.5)
+    assert (window.window_bytes < window_bytes) == (factor > 1)
+
+
 def test_rate_counts_the_real_sizes_of_batches_that_were_sealed_after_their_admission():
     window = fill_window(2)
     (upload,) = window.admit_uploads(SIZE_BYTES, 0.0)
@@ -148,11 +161,12 @@ def test_unused_window_does_not_grow():
     assert window.window_bytes == INITIAL_WINDOW_BYTES
 
 
-@pytest.mark.parametrize(("is_congested", "expected_count"), [(False, WINDOW_COUNT), (True, 0)])
-def test_slow_uploads_make_room_only_if_the_link_has_no_queue(is_congested, expected_count):
+@pytest.mark.parametrize(("queue_s", "expected_count"), [(0.009, WINDOW_COUNT), (0.011, 22), (0.041, 0)])
+def test_slow_uploads_make_room_only_if_the_link_has_no_queue(queue_s, expected_count):
+    """The 22 admissions are only the growth of a small window, which tolerates a queue of 0.04 s."""
     window = fill_window(1000)
     assert len(list(window.admit_uploads(UNLIMITED, 0.0))) == WINDOW_COUNT
-    window.record_link_state(0.2 * is_congested, 5.0)
+    window.record_link_state(queue_s, 5.0)
     assert len(list(window.admit_uploads(UNLIMITED, 5.0))) == expected_count
 
 
