@@ -195,8 +195,8 @@ class LogChecker:
                 cells = ledger.batteries.is_cell.nonzero()[0]
                 charges_j = np.nextafter(ledger.batteries.reading_j[cells], np.inf)  # The column is rounded.
                 ledger.reports.write_rows(cells, energy_j=charges_j)
-            self._withdraw_revoked_offers(partition, plan.assignments["sensor"], segment.round_id)
-            self._withdraw_revoked_offers(partition, plan.offers["sensor"], segment.round_id)
+            self._withdraw_revoked_offers(partition, plan.assignments["sensor"], segment)
+            self._withdraw_revoked_offers(partition, plan.offers["sensor"], segment)
             try:
                 check_plan(ledger, plan, segment.now_s, checks_retries=checks_retries)
             except BudgetViolationError as error:
@@ -206,12 +206,14 @@ class LogChecker:
             if (farm := partition.registry.farms.get(item.farm_id or "")) and farm.index in farms:
                 yield f"quarantine: farm {item.farm_id!r} was assigned a job"
 
-    def _withdraw_revoked_offers(self, partition: Partition, sensors: Indexes, round_id: int) -> None:
-        """An owner replaces the offers at a revoked gateway, but the log does not record `control`.
+    def _withdraw_revoked_offers(
+        self, partition: Partition, sensors: Indexes, segment: StoredSegment
+    ) -> None:
+        """An owner replaces the offers at a revoked gateway. The segment and `control` must both name it.
 
         A mark follows its revocation, so it may be in the next round.
         """
-        if not self._revocation_round_ids:
+        if not segment.revoked_gateways:
             return
         ledger = partition.ledger
         bound = np.unique(sensors[ledger.find_bound_sensors(sensors)])
@@ -220,7 +222,8 @@ class LogChecker:
                 gateway.index
                 for farm in partition.registry.farms.values()
                 for gateway in farm.gateways.values()
-                if self._revocation_round_ids.get(gateway.entry.serial, math.inf) <= round_id + 1
+                if gateway.index in segment.revoked_gateways
+                and self._revocation_round_ids.get(gateway.entry.serial, math.inf) <= segment.round_id + 1
             ]
             ledger.jobs.write_rows(bound[np.isin(ledger.jobs.gateway[bound], revoked)], is_withdrawn=True)
 

@@ -252,6 +252,7 @@ class StoredSegment(LogEntry, frozen=True, kw_only=True):
     archive: RoundArchive | None = None
     planner_error: str | None = None  # A defect that made `plan` a fallback.
     added_counts: dict[int, Counts] | None = None  # With `counts`: the part of each model besides model 0.
+    revoked_gateways: tuple[int, ...] = ()  # Those whose offers `plan` may replace. Only the audit reads it.
 
 
 class Segment(StoredSegment, frozen=True, kw_only=True):

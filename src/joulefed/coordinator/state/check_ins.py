@@ -60,6 +60,7 @@ class PlannedCheckIns(NamedTuple):
     arrays: tuple[Reports, Plan] | None = None  # The content of `entry`.
     lost_sensors: tuple[int, ...] = ()
     planner_error: str | None = None
+    revoked_gateways: tuple[int, ...] = ()
 
 
 def plan_check_ins(
@@ -96,7 +97,7 @@ def plan_check_ins(
     first_check_in_count = int(np.count_nonzero(ledger.reports.woke_at_s[asleep] < np.inf))
 
     with ledger.trial():  # The log does not record `control`, so its effect must not remain in the ledger.
-        _disable_excluded_gateways(partition, view.control)
+        revoked_gateways = _disable_excluded_gateways(partition, view.control)
         plan, planner_error = _build_plan(partition, view, reports, now_s)
         reasons = plan.decisions["reason"]
         np.copyto(reasons, exclusions, where=(exclusions >= 0) & (reasons == DecisionReason.NO_LABELS.value))
@@ -125,10 +126,12 @@ def plan_check_ins(
         (reports, plan) if is_logged else None,
         tuple(lost_sensors.tolist()),
         planner_error,
+        revoked_gateways,
     )
 
 
-def _disable_excluded_gateways(partition: Partition, control: Control) -> None:
+def _disable_excluded_gateways(partition: Partition, control: Control) -> tuple[int, ...]:
+    """Return the revoked ones that have had an offer or a job in this round."""
     ledger, list_gateways = partition.ledger, partition.registry.list_excluded_gateways
     revoked = list_gateways(replace(control, quarantined_farm_ids=frozenset()))
     refused = np.array(revoked + partition.registry.outdated_gateways, np.int64)
@@ -136,6 +139,10 @@ def _disable_excluded_gateways(partition: Partition, control: Control) -> None:
     quarantined = np.array(list_gateways(replace(control, revoked_serials=frozenset())), np.int64)
     ledger.quarantined_gateways = quarantined[~ledger.gateways.is_disabled[quarantined]]
     ledger.gateways.write_rows(ledger.quarantined_gateways, is_disabled=True)
+    if not revoked:
+        return ()
+    used_gateways = ledger.jobs.gateway[ledger.jobs.update_slots != 0]
+    return tuple(np.intersect1d(revoked, used_gateways).tolist())
 
 
 def _is_pause_long(ledger: Ledger, time_s: float, round_index: int = -1) -> bool:

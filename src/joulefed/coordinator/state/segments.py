@@ -124,6 +124,7 @@ def propose_segment(
             lost_sensors=planned.lost_sensors,
             gateways=tuple(declarations.gateways.values()),
             planner_error=planned.planner_error,
+            revoked_gateways=planned.revoked_gateways,
         )
         if planned.arrays:
             partition.proposal = (segment, planned.arrays)
