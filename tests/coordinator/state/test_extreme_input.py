@@ -50,6 +50,7 @@ class ExtremeRandom(random.Random):
         return decode_request(encode_message(request))
 
 
+@pytest.mark.filterwarnings("error:.* encountered in:RuntimeWarning")  # NumPy's overflows and NaNs.
 @pytest.mark.parametrize("policy", [PolicyName.INCREMENTAL, PolicyName.BATCH])
 async def test_extreme_values_commit_and_replay(policy):
     generator, log, update_count = ExtremeRandom(0), MemoryLog(), 0

@@ -20,6 +20,7 @@ import numpy as np
 
 from joulefed.planner.table import Columns, Table, add_column
 from joulefed.planner.types import Floats, Indexes, Mask, Records
+from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.sensor_energy import DAY_S
 
 LOW_CHARGE = 0.2
@@ -155,6 +156,8 @@ class BatteryTable(Table):
         scales = np.where(is_percent, ratios, 1.0)
         names = ("reading_j", "change_j", "lowest_reading_j", "highest_reading_j")
         columns = {name: getattr(self, name)[sensors] * scales for name in names}
+        # Readings far above a tiny former capacity would scale beyond the range of the column's float32.
+        columns["change_j"] = columns["change_j"].clip(-MAX_QUANTITY, MAX_QUANTITY)
         # `total_counted_j` keeps the count, except in a checkpoint of release 0.3.0.
         counted_j = self.counted_j[sensors] * (self.highest_reading_j[sensors] == 0)
         self.write_rows(sensors, counted_j=counted_j, **columns)
