@@ -103,6 +103,7 @@ def build_pilot_client(gateways=(), **fleet_fields):
     client = AsyncMock(membership=build_membership(0, {1: "active"}))
     farm = FarmStatus("farm", 0, 0, None, True, list(gateways))
     client.get_fleet.return_value = Fleet([farm], [], **fleet_fields)
+    client.get_available_fleet = client.get_fleet
     client.fetch_gateway_generations.return_value = {}
     client.add_replica.return_value = build_membership(1, {1: "active", 2: "registered"})
     return client
