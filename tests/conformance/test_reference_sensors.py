@@ -38,17 +38,30 @@ def create_python_sensor(directory, ports):
     return LoggedProcess(directory, SENSOR_ID, command)
 
 
-def test_python_sensor_passes_every_rule(tmp_path):
-    create_sensor = functools.partial(create_python_sensor, tmp_path)
-    results = run_check(create_sensor, "--time-scale", TIME_SCALE, gateway_count=2)
-    assert select_rules(results, "broken") == select_rules(results, "not checked") == {}
+def assert_rules_pass(create_sensor, time_scale, gateway_count):
+    """The runs with one and with two gateways together check every rule.
+
+    With two, a check-in moves on after 4 s, of which a lost datagram takes up to 3. A stall of the checker or
+    of the sensor would then end the other scenarios, so they run with one gateway.
+    """
+    options = () if gateway_count == 1 else ("--scenario", "gateways")
+    results = run_check(create_sensor, "--time-scale", time_scale, *options, gateway_count=gateway_count)
+    assert select_rules(results, "broken") == {}
+    if gateway_count == 1:
+        assert list(select_rules(results, "not checked")) == ["failover"]
+    else:
+        assert results["failover"]["outcome"] == "passed"
+
+
+@pytest.mark.parametrize("gateway_count", [1, 2])
+def test_python_sensor_passes_every_rule(tmp_path, gateway_count):
+    assert_rules_pass(functools.partial(create_python_sensor, tmp_path), TIME_SCALE, gateway_count)
 
 
 @pytest.mark.skipif(is_target_skipped("linux"), reason="CMake or a C compiler is not installed")
 @pytest.mark.parametrize("gateway_count", [1, 2])
 def test_c_sensor_passes(tmp_path, gateway_count):
-    # With two gateways, a check-in moves on after 4 s of the sensor's time, so that time must be nearly real.
-    time_scale, options = (TIME_SCALE, ()) if gateway_count == 1 else (5, ("--scenario", "gateways"))
+    time_scale = TIME_SCALE if gateway_count == 1 else 1  # This sensor also scales its timeouts.
     build_example("linux")
 
     def create_sensor(ports):
@@ -56,12 +69,7 @@ def test_c_sensor_passes(tmp_path, gateway_count):
             tmp_path, COMMANDS["linux"], SENSOR_ID, SENSOR_SECRET, ports, time_scale=time_scale
         )
 
-    results = run_check(create_sensor, "--time-scale", time_scale, *options, gateway_count=gateway_count)
-    assert select_rules(results, "broken") == {}
-    if gateway_count == 1:
-        assert list(select_rules(results, "not checked")) == ["failover"]
-    else:
-        assert results["failover"]["outcome"] == "passed"
+    assert_rules_pass(create_sensor, time_scale, gateway_count)
 
 
 def test_absent_sensor_fails_the_check_and_passes_no_rule():

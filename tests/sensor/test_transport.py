@@ -3,7 +3,7 @@ import socket
 from contextlib import suppress
 
 import pytest
-from aiocoap import ACK, CHANGED, EMPTY, POST, RST, Message
+from aiocoap import ACK, CHANGED, EMPTY, POST, RST, Message, TransportTuning
 from aiocoap.transports.tcp import TcpConnection
 
 from joulefed.protocol.sensor_messages import JobStatus, StatusRequest
@@ -145,3 +145,30 @@ async def test_request_is_sent_after_a_reset_of_the_previous_one(is_cancelled):
             response = Message(code=CHANGED, _mtype=ACK, _mid=request.mid, _token=request.token)
             gateway.sendto(response.encode(), request.remote)
             assert (await exchange).code == CHANGED
+
+
+async def test_cancelled_datagram_requests_are_not_sent_later_and_do_not_block_the_next_one(monkeypatch):
+    monkeypatch.setattr(TransportTuning, "ACK_TIMEOUT", 10 * TIMEOUT_S)  # Nothing is retransmitted.
+    loop = asyncio.get_running_loop()
+
+    def start_exchange(request):
+        uri = f"coap://127.0.0.1:{gateway.getsockname()[1]}"
+        return asyncio.create_task(sensor_transport.exchange_message(uri, request))
+
+    async def receive_payload():
+        return Message.decode(*await loop.sock_recvfrom(gateway, 2048)).payload
+
+    with socket.socket(type=socket.SOCK_DGRAM) as gateway:
+        gateway.bind(("127.0.0.1", 0))
+        gateway.setblocking(False)
+        async with asyncio.timeout(TIMEOUT_S), transport.SensorTransport() as sensor_transport:
+            requests = [Message(code=POST, payload=payload) for payload in (b"sent", b"queued", b"next")]
+            sent, queued, pending = map(start_exchange, requests)
+            assert await receive_payload() == b"sent"
+            await wait_until(lambda: all(request.mid is not None for request in requests))
+            for exchange in (queued, sent):
+                exchange.cancel()
+                await asyncio.wait([exchange])
+            assert await receive_payload() == b"next"
+            pending.cancel()
+            await asyncio.wait([pending])

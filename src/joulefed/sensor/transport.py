@@ -14,6 +14,7 @@ from typing import Self
 
 from aiocoap import Context, Message, TransportTuning, error
 from aiocoap.message import UndecidedRemote
+from aiocoap.messagemanager import MessageManager
 from aiocoap.transports.tcp import TcpConnection
 
 from joulefed.errors import UnavailableError
@@ -56,6 +57,21 @@ class _Stream:
             self.connection._transport.abort()
 
 
+def _cancel_transmission(manager: MessageManager, request: Message) -> None:
+    """Remove an ended UDP request from aiocoap's message layer.
+
+    That layer has one unacknowledged request per address, and queues the others. It would retransmit an ended
+    request for up to 93 s while later ones wait, and would still send one that has ended in the queue.
+    """
+    if manager._active_exchanges is None:  # The context has shut down.
+        return
+    if (request.remote, request.mid) in manager._active_exchanges:
+        manager._remove_exchange(request)
+    elif request.remote in manager._backlogs:
+        backlog = manager._backlogs[request.remote]
+        backlog[:] = [entry for entry in backlog if entry[0] is not request]
+
+
 class SensorTransport:
     """An async context manager. The sensors that share it share one socket per gateway URI."""
 
@@ -91,9 +107,9 @@ class SensorTransport:
             # before then raises InvalidStateError, which closes a connection that other sensors share.
             if exchange.response.cancel():
                 exchange._response_cancellation_handler(exchange.response)
-            # Over UDP, aiocoap retransmits an ended request until it is acknowledged. On a Reset for it,
-            # `add_exception` raises a TypeError, after which every request to that address fails.
-            exchange._pipe.add_exception = lambda _: None
+            for interface in self._context.request_interfaces:
+                if isinstance(interface.token_interface, MessageManager):
+                    _cancel_transmission(interface.token_interface, request)
 
     async def _connect_request(self, uri: str, request: Message) -> _Stream | None:
         """Set `request.remote`, and return its stream if it is a TCP connection."""
