@@ -18,7 +18,10 @@ from joulefed.simulation.world.scenario_files import load_scenario
 
 
 def scale_reference_fleet(
-    sensor_count: int | None, seed: int | None, source: str | Path = "hulda", **fleet_overrides: float
+    sensor_count: int | None,
+    seed: int | None,
+    source: str | Path = "hulda",
+    wake_window_s: float | None = None,
 ) -> Scenario:
     """Return the scenario `source` with `sensor_count` sensors. Its farm count and its quorum scale too."""
     scenario = load_scenario(source, seed=seed)
@@ -32,7 +35,7 @@ def scale_reference_fleet(
             scenario.fleet,
             farm_count=scale_count(scenario.farm_count),
             sensor_count=scale_count(scenario.sensor_count),
-            **fleet_overrides,
+            wake_window_s=wake_window_s or scenario.fleet.wake_window_s,
         )
         if fleet.farm_sizes:
             fleet = replace(fleet, farm_sizes=np.resize(fleet.farm_sizes, fleet.farm_count).tolist())

@@ -67,8 +67,7 @@ def add_scenario_options(parser: argparse.ArgumentParser, round_count: int, idle
 
 def build_scenario(options: argparse.Namespace) -> Scenario:
     check_faults(options)
-    overrides = {"wake_window_s": options.wake_window} if options.wake_window else {}
-    scenario = scale_reference_fleet(options.sensors, options.seed, options.scenario, **overrides)
+    scenario = scale_reference_fleet(options.sensors, options.seed, options.scenario, options.wake_window)
     table = replace(
         scenario.round,
         batch_interval_s=options.batch_interval or choose_batch_interval(scenario.sensor_count),
