@@ -102,5 +102,11 @@ async def test_a_cluster_of_three_gains_a_group_and_five_voters_and_replaces_any
             machines.kill_replica(name)
         await check_cluster(2, 3, 8)
         assert len(Deployment(machines.cluster_directory).specification.all_replicas) == 3
+
+        for group in operator.membership.groups:
+            await machines.run_command("group", "drain", group.name)
+        await check_cluster(2, 3, 8)
+        assert operator.membership.groups == ()
+        assert Deployment(machines.cluster_directory).specification.groups is None
         report = await audit_cluster(operator_config)
-        assert (report.violations, report.recomputed_count) == ([], 7)
+        assert (report.violations, report.recomputed_count) == ([], 8)
