@@ -42,6 +42,7 @@ class Machine:
     is_damaged: bool = False
     is_waiting: bool = False  # A registered spare, at the start gate.
     corrupt_blobs: set[Blob] = field(default_factory=set)
+    unrepaired_blobs: set[Blob] = field(default_factory=set)  # A new voter saw only their corrupt files.
     silent_turn_count: int = 0
 
 
@@ -127,6 +128,7 @@ class GroupModel:
         for _ in range(3000):
             machines, membership = self.run_turn(), self.membership
             is_settled = not membership.is_changing_groups and not membership.changing_member
+            is_settled &= not any(item.unrepaired_blobs for item in machines)
             if is_settled and all(item.copied_generation == membership.generation for item in machines):
                 return
         raise AssertionError(f"no recovery: {self.membership}")
@@ -142,6 +144,8 @@ class GroupModel:
                 number for _, number in self.committed
             ):
                 machine.corrupt_blobs.clear()
+            if machine.unrepaired_blobs and machine.process:
+                self._run_repair(machine)
             if not machine.is_waiting:
                 machine.process = machine.process or self._run_workers(machine)
         activities = [*self.activities, *(machine.process for machine in machines if machine.process)]
@@ -208,7 +212,10 @@ class GroupModel:
             holders = [
                 item.name
                 for item in machines
-                if item.is_damaged or blob in item.blobs or blob in item.corrupt_blobs
+                if item.is_damaged
+                or blob in item.blobs
+                or blob in item.corrupt_blobs
+                or blob in item.unrepaired_blobs
             ]
             if not is_majority(holders, lists[blob[0]]) and not self._awaits_hand_over(blob, membership):
                 raise LostWriteError(f"{blob} is only on {holders} in {membership}")
@@ -218,10 +225,23 @@ class GroupModel:
         names = set(membership.owner_names).union(
             *(group.replica_names for group in membership.groups if group.partitions)
         )
-        if membership.find_group(blob[0]):  # A new voter gets such a copy from repair, which the model omits.
-            names -= membership.select_partition(blob[0]).storage_lists[0]
+        names -= membership.select_partition(blob[0]).storage_lists[0]
         is_corrupt = any(blob in machine.corrupt_blobs for machine in self.machines.values())
         return is_corrupt and any(blob in self.machines[name].blobs for name in names)
+
+    def repair_blob(self, machine: Machine, blob: Blob, peers: list[Machine]) -> None:
+        if any(blob in peer.blobs for peer in peers):
+            machine.blobs.add(blob)
+            self.step_counts["repair"] += 1
+
+    def _run_repair(self, machine: Machine) -> None:
+        """Once all peers answer, no excuse is left. Repairing other blobs too would hide the planted bugs."""
+        names = [member.name for member in self.membership.all_members]
+        peers = self._select_reachable(names)
+        if len(peers) == len(names):
+            while machine.unrepaired_blobs:
+                self.repair_blob(machine, machine.unrepaired_blobs.pop(), peers)
+            self.check_blobs()
 
     def list_step_keys(self, membership: Membership) -> list[str]:
         epoch_keys = metadata.list_target_epoch_keys(membership) + metadata.list_source_epoch_keys(membership)
@@ -420,6 +440,12 @@ class GroupModel:
         if is_for_move and self.profile.copy_delay:
             self._trigger_damage(self.random.choice(sorted(old_list)), self.profile.copy_damage_probability)
             yield from itertools.repeat(None, self.profile.copy_delay)
+        if is_for_move and not machine.membership.moves:  # A change of the voters awaits no silent one.
+            silent_blobs = set().union(*(self.machines[name].blobs for name in silent_names))
+            corrupt_blobs = set().union(*(peer.corrupt_blobs for peer in peers))
+            machine.unrepaired_blobs |= {
+                item for item in silent_blobs & corrupt_blobs if item[0] == partition
+            }
         for blob in {item for peer in peers for item in peer.blobs if item[0] == partition} - machine.blobs:
             holders = [peer.name for peer in peers if blob in peer.blobs]
             if not replicas.has_storage_majority(holders):

@@ -67,11 +67,16 @@ PLANTED_BUGS = {
     "step_ignores_a_restart_of_the_source": (GroupModel, "has_source_restarted", lambda _: False),
     "copy_omits_a_silent_source": (Membership, "list_awaited_sources", lambda *_: frozenset()),
     "deletion_hands_nothing_over": (GroupModel, "hand_over_blobs", lambda *_: True),
+    "repair_copies_nothing": (GroupModel, "repair_blob", lambda *_: None),
     "step_waits_for_a_majority": (moves, "_have_all_copied", wait_for_a_majority),
     "step_accepts_outdated_reports": (moves, "_have_all_copied", accept_reports_of_any_generation),
 }
-# Only one profile finds each of these.
-PROFILE_INDICES = {"step_omits_the_epoch_of_the_target": 3, "step_ignores_a_restart_of_the_source": 5}
+# Only one profile finds each of these, so the search starts at a seed of that profile.
+FIRST_SEEDS = {
+    "step_omits_the_epoch_of_the_target": 3,
+    "step_ignores_a_restart_of_the_source": 5,
+    "repair_copies_nothing": 335,
+}
 
 
 @pytest.mark.parametrize("name", PLANTED_BUGS)
@@ -79,7 +84,7 @@ def test_schedules_find_the_blob_that_a_planted_bug_loses(monkeypatch, name):
     monkeypatch.setattr(*PLANTED_BUGS[name])
     if name == "step_omits_the_epoch_of_the_target":  # The hand-over would repair that loss.
         monkeypatch.setattr(*PLANTED_BUGS["deletion_hands_nothing_over"])
-    step = len(PROFILES) if name in PROFILE_INDICES else 1
+    step = len(PROFILES) if name in FIRST_SEEDS else 1
     with pytest.raises(LostWriteError):
-        for seed in itertools.islice(itertools.count(PROFILE_INDICES.get(name, 0), step), 300):
+        for seed in itertools.islice(itertools.count(FIRST_SEEDS.get(name, 0), step), 300):
             GroupModel(seed).run_faults(TURN_COUNT)
