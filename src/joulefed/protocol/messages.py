@@ -509,7 +509,7 @@ class FetchCatalog(Message, frozen=True):
 
 
 class CatalogEntry(msgspec.Struct, frozen=True, kw_only=True):
-    """An unretired model. Only the last four fields ever change."""
+    """An unretired model. Only `is_selected` and the later fields ever change."""
 
     model_id: ModelId
     name: ModelName
@@ -525,6 +525,7 @@ class CatalogEntry(msgspec.Struct, frozen=True, kw_only=True):
     is_small_trial: bool = (
         False  # A gateway that starts it takes part in the next round, whatever its cohort.
     )
+    untrained_version: int = 0  # It has the initial weights. Only a restored cluster has one above 0.
 
 
 class Catalog(Message, frozen=True):

@@ -441,6 +441,7 @@ class ModelStatus(Result, frozen=True, kw_only=True):
     specification: ModelSettings
     channel_names: tuple[str, ...]  # Empty for model 0.
     package: SignedPackage | None = None  # Of a trainer that the cluster delivers.
+    untrained_version: int = 0  # It has the initial weights. Only a restored cluster has one above 0.
 
 
 class ModelComparison(Result, frozen=True, kw_only=True):

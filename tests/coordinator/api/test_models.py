@@ -223,6 +223,17 @@ async def test_backup_keeps_pruned_versions_and_a_restore_renumbers_every_model(
         assert version >= 10**6 and np.array_equal(restored, weights)
     assert np.array_equal((await farm.operator.fetch_model(1, "frost"))[1], expected["frost"])
     assert (await farm.fetch_terms()).catalog_revision > revision + 1000
+    await check_untrained_models_after_restore(farm, version)
+
+
+async def check_untrained_models_after_restore(farm, restored_version):
+    await farm.add_model("later")
+    for name in ("late", "later"):
+        with pytest.raises(InputError, match=f"no round has trained model '{name}'"):
+            await farm.run_command("model", "promote", name)
+    entries = (await farm.gateway.send_request(FetchCatalog(0))).models
+    versions = {entry.name: entry.untrained_version for entry in entries}
+    assert versions == {"default": 0, "frost": 0, "late": restored_version, "later": restored_version}
 
 
 async def test_bad_models_are_refused_and_the_largest_is_accepted(farm):

@@ -193,8 +193,12 @@ async def test_history_has_each_risk_and_metrics_only_on_request(gateway, has_me
     assert ("plot_risk" in metrics) == has_metrics
 
 
-async def test_untrained_model_has_no_risk_in_the_history_or_the_metrics(farm, gateway, set_models):
-    set_models(FROST, create_entry(3, "hail", label_kind="hail", promotion_number=2))
+@pytest.mark.parametrize("version", [0, MIN_SKIPPED_COUNT], ids=["new_cluster", "restored_cluster"])
+async def test_untrained_model_has_no_risk_in_the_history_or_the_metrics(farm, gateway, set_models, version):
+    hail = create_entry(3, "hail", label_kind="hail", promotion_number=2, untrained_version=version)
+    set_models(FROST, hail)
+    farm.coordinator.catalog = replace(farm.coordinator.catalog, restored_round_id=version)
+    farm.coordinator.update_terms(3, version=version)
     await wait_for_models(gateway, 3)
     async with serve_forecast(gateway, forecast_metrics=True) as fetch_text:
         assert "No round has trained" in await fetch_text("/")

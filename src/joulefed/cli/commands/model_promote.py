@@ -21,7 +21,8 @@ def run_command(
 ) -> None:
     """Make a model serve the forecast of its kind of label. The one that did so trains on as a candidate."""
     previous = fetch_model_status(config, name)
-    if previous.version == 0 and previous.role is not ModelRole.SERVING and not force:
+    is_untrained = previous.version == previous.untrained_version
+    if is_untrained and previous.role is not ModelRole.SERVING and not force:
         raise InputError(
             f"no round has trained model {name!r}: `joulefed rounds --name {name}` says why, "
             "and --force promotes it anyway"

@@ -49,6 +49,7 @@ class ModelEntry(msgspec.Struct, frozen=True, kw_only=True):
     hyperparameter_defaults: Hyperparameters | None = None
     first_version: int = 0  # After a restore, it is above every version that a gateway may have seen.
     first_blob: BlobRef | None = None  # Of `first_version`, which no round has published.
+    untrained_version: int = 0  # `first_version`, or its number after a restore that preceded any training.
     package: SignedPackage | None = None
     package_blob: BlobRef | None = None  # Its wheel, which is deleted with its last version.
 

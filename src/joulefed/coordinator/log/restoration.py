@@ -118,7 +118,12 @@ async def _store_numbered_round(
     record = await build_record(blobs.read_blob, entry, summary)
     record = replace(record, label_key_ids=backup.label_key_ids, gateway_serials=backup.gateway_serials)
     record_ref = await blobs.write_to_majority(BlobKind.RECORD, round_id, encode_stored(record))
-    control = renumber_catalog(view.control, round_id)
+    untrained_models = (
+        replace(model, untrained_version=round_id)
+        for model in view.control.added_models
+        if entry.models[model.model_id].trained_at_s == -math.inf
+    )
+    control = renumber_catalog(view.control.replace_models(*untrained_models), round_id)
     return {
         ROUND_KEY: replace(entry, record=record_ref),
         CONTROL_KEY: replace(control, restored_round_id=round_id, restore_record=record_ref),

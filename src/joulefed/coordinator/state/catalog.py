@@ -40,6 +40,7 @@ def build_catalog(view: View, farm_id: str) -> Catalog:
             is_selected=is_farm_selected(model, farm_id),
             promotion_number=model.use.promotion_number if model.is_serving else None,
             package=model.package,
+            untrained_version=model.untrained_version,
         )
         for model in control.active_models.values()
     )
@@ -75,6 +76,7 @@ def list_model_statuses(view: View) -> tuple[ModelStatus, ...]:
             specification=model.specification,
             channel_names=model.channel_names,
             package=model.package,
+            untrained_version=model.untrained_version,
         )
         statuses.append(status)
     return tuple(statuses)

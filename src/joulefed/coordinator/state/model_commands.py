@@ -68,6 +68,7 @@ def add_model(
         hyperparameter_defaults=request.hyperparameter_defaults,
         first_version=version,
         first_blob=blob,
+        untrained_version=version,
         package=request.package,
         package_blob=package_blob,
     )

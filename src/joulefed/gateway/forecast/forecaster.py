@@ -172,7 +172,7 @@ class FarmForecaster:
             await asyncio.wait(tasks.values(), timeout=SLOW_MODEL_TIMEOUT_S)
         by_name = {
             entry.name: replace(
-                self._choose_result(forecaster, tasks[forecaster])
+                _renumber_untrained_version(self._choose_result(forecaster, tasks[forecaster]), entry)
                 if forecaster
                 else self._explain_absence(entry),
                 model_name=entry.name,
@@ -240,3 +240,13 @@ class FarmForecaster:
     def _list_empty_plots(self) -> list[PlotForecast]:
         plot_ids = {sensor.plot_id for sensor in self._gateway.farm.sensors}
         return [PlotForecast(plot_id) for plot_id in sorted(plot_ids, key=compute_natural_key)]
+
+
+def _renumber_untrained_version(forecast: Forecast, entry: CatalogEntry) -> Forecast:
+    """Version 0 marks the initial weights for every reader. `Forecast.number` stays the same."""
+    if forecast.model_version != entry.untrained_version:
+        return forecast
+    newest_version = forecast.newest_version
+    if newest_version == entry.untrained_version:
+        newest_version = 0
+    return replace(forecast, model_version=0, newest_version=newest_version)
