@@ -23,6 +23,7 @@ from tests.faults.kinds import CLUSTER_KINDS, ETCD_KINDS, GROUP_KINDS, MEMBER_KI
 from tests.faults.runner import Result, run_schedule
 from tests.faults.schedules import (
     add_cohorts,
+    add_deliveries,
     add_dense_batches,
     add_dithering,
     add_model_changes,
@@ -40,6 +41,8 @@ def run_seed(seed: int, options: argparse.Namespace) -> Result:
     schedule = create(seed, options.kinds, options.replicas)
     if options.models:
         schedule = add_model_changes(schedule)
+    if options.deliveries:
+        schedule = add_deliveries(schedule)
     setup = replace(schedule.setup, uses_disk_images=options.disk_images, planted_bug=options.planted_bug)
     if options.deferred_checkpoints:
         setup = replace(setup, defers_checkpoints=True)
@@ -90,6 +93,7 @@ def main() -> None:
     parser.add_argument("--dithered", action="store_true", help="the same at one bit, sent at planned times")
     parser.add_argument("--cohorts", action="store_true", help="24 farms, most of them on standby")
     parser.add_argument("--models", action="store_true", help="add, promote and retire models meanwhile")
+    parser.add_argument("--deliveries", action="store_true", help="deliver signed trainers meanwhile")
     parser.add_argument("--deferred-checkpoints", action="store_true", help="as in a large partition")
     parser.add_argument("--planted-bug", choices=[*PLANTED_BUGS, *CORE_BUGS], default="")
     parser.add_argument("--output-directory", type=Path, help="default: a new temporary directory")

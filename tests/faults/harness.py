@@ -75,6 +75,7 @@ class Setup(msgspec.Struct, frozen=True):
     planted_bug: str = ""
     adds_models: bool = False  # Before the faults.
     changes_models: bool = False  # With `adds_models`: others are added, promoted and retired throughout.
+    delivers_trainers: bool = False  # With `adds_models`: the real gateways get one package after another.
     # Unless 0, a batch with larger sums is staged.
     max_inline_sums_bytes: int = 0
     defers_checkpoints: bool = False  # Every partition does, like one of 10,000 sensors.

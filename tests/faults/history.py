@@ -69,6 +69,7 @@ class AddedModel(msgspec.Struct):
     layout: ModelLayout
     quorum: int
     versions: dict[int, bytes] = {}  # Like `History.models`.
+    delivered_update: float | None = None  # What the trainer in its package adds to every parameter.
 
 
 class ModelLimit(msgspec.Struct):
@@ -248,6 +249,9 @@ class History(msgspec.Struct):
 
     def get_layout(self, model_id: int) -> ModelLayout:
         return self.added_models[model_id].layout if model_id else self.layout
+
+    def get_delivered_update(self, model_id: int) -> float | None:
+        return self.added_models[model_id].delivered_update if model_id in self.added_models else None
 
     @contextlib.contextmanager
     def exclude_farm(self, farm_id: str | None) -> Iterator[None]:

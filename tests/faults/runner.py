@@ -69,6 +69,8 @@ async def run_schedule(schedule: Schedule, directory: Path) -> Result:
             model_operator = ModelOperator(harness, schedule.setup.seed)
             if schedule.setup.adds_models:
                 await run_stage(harness, "add models", model_operator.start(schedule.setup.changes_models))
+            if schedule.setup.delivers_trainers:
+                model_operator.start_deliveries()
             await _inject_faults(harness, schedule)
             await run_stage(harness, "finish the model changes", model_operator.stop())
             healed_at_s = time.monotonic()
@@ -148,6 +150,7 @@ def count_outcomes(history: History) -> Counter:
                 counts[f"batches.{sender}_summed"] += len(exchange.request.members) > 1
             case ModelBlocks(steps=steps):
                 counts["fetches.steps" if steps else "fetches.other"] += 1
+                counts["fetches.with_other_models"] += bool(exchange.reply.other_models)
                 counts["fetches.dithered"] += any(step.precision_bits == 1 for step in steps)
             case Admission(action=UploadAction.SEND):
                 counts["uploads.admitted_before_sealing"] += not exchange.request.digest

@@ -132,6 +132,16 @@ def add_model_changes(schedule: Schedule) -> Schedule:
     return replace(schedule, setup=replace(schedule.setup, adds_models=True, changes_models=not has_restore))
 
 
+def add_deliveries(schedule: Schedule) -> Schedule:
+    """Real gateways fetch and run signed trainers throughout the faults, unless a restore would lose one."""
+    setup = schedule.setup
+    if any(step.kind in RESTORE_KINDS for step in schedule.steps):
+        return schedule
+    transports = setup.device_transports or ("tcp",)
+    setup = replace(setup, adds_models=True, delivers_trainers=True, device_transports=transports)
+    return replace(schedule, setup=setup)
+
+
 def create_schedule(seed: int, chosen_kinds: list[str] | None = None, replica_count: int = 3) -> Schedule:
     """Every third seed repeats one kind of fault alone, taking the kinds in turn. The others mix kinds.
 

@@ -379,6 +379,17 @@ def test_fetched_step_must_lead_to_the_exported_version(history, level, expected
     assert {violation.rule for violation in check_history(history)} == expected_rules
 
 
+@pytest.mark.parametrize(
+    ("values", "expected_rules"), [(VERSION_1, []), (MARKER, ["forward.changed_version"])]
+)
+def test_packed_values_must_be_the_exported_version(history, values, expected_rules):
+    piece = zstandard.compress(b"".join(values[plane::4] for plane in range(4)))
+    add_exchange(
+        history, replace(FETCH, base_id=0), messages.ModelBlocks(1, b"", 11, 1, packed_values=(piece,))
+    )
+    assert [violation.rule for violation in check_history(history)] == expected_rules
+
+
 def test_exact_version_is_wrong_in_a_rounded_round(history):
     history.settings = replace(history.settings, precision_bits=4)
     assert [violation.rule for violation in check_history(history)] == ["saved.wrong_version"]

@@ -1,6 +1,8 @@
 """Each rule fails on a history with two models that breaks it."""
 
+import numpy as np
 import pytest
+import zstandard
 from msgspec.structs import replace
 
 from joulefed.protocol import messages
@@ -10,7 +12,15 @@ from joulefed.protocol.settings import ModelLayout, RoundSettings
 from tests.faults.checker import check_history
 from tests.faults.checker.evidence import Evidence
 from tests.faults.checker.shares import check_job_shares
-from tests.faults.history import AddedModel, Exchange, History, ModelLimit, ModelPart, RoundOutcome
+from tests.faults.history import (
+    AddedModel,
+    DeviceSensor,
+    Exchange,
+    History,
+    ModelLimit,
+    ModelPart,
+    RoundOutcome,
+)
 from tests.faults.test_checker import (
     BATCH,
     CHECK_IN,
@@ -59,7 +69,17 @@ def change_part(history, model_id, **changes):
     parts[model_id] = replace(parts[model_id], **changes)
 
 
+def append_wrong_step(history):
+    add_exchange(history, replace(FETCH, model_id=1, base_id=0), messages.ModelBlocks(1, VERSION_1, 11, 1))
+    step = messages.Step(8, zstandard.compress(np.float32(0.5).tobytes() + bytes([1, 1])))
+    request = replace(FETCH, other_models=(messages.StepRequest(1, 11),))
+    reply = messages.ModelBlocks(0, bytes(16), other_models=(messages.ModelStep(1, 2, 22, (step,)),))
+    add_exchange(history, request, reply)
+    history.added_models[1].versions[2] = VERSION_1
+
+
 BREACHES = [
+    ("forward.changed_version", append_wrong_step),
     # The job of model 1 has left too little for one of model 0, and taken the gateway's only slot.
     ("budget.exceeded", lambda history: add_check_in(history, 2, JOB, age_s=40.0)),
     ("budget.capacity_exceeded", lambda history: add_check_in(history, 1, JOB, sensor_id="other")),
@@ -115,6 +135,14 @@ def test_share_counts_towards_the_quorum_of_an_added_model(history, slot_count, 
     history.rounds[0].farm_count = 3
     change_part(history, 1, quorum=12, update_count=12)
     assert len(list(check_job_shares(Evidence(history)))) == is_exceeded
+
+
+@pytest.mark.parametrize(("update_value", "is_wrong"), [(0.005, False), (0.006, True)])
+def test_batch_has_the_update_of_the_delivered_trainer(history, update_value, is_wrong):
+    history.device_sensors["sensor"] = DeviceSensor([0], 0.5)
+    history.added_models[1].delivered_update = update_value
+    history.exchanges[2].request = replace(BATCH, model_id=1, sums=np.full(2, 0.01, "<f4").tobytes())
+    assert ("saved.wrong_delivered_batch" in {item.rule for item in check_history(history)}) == is_wrong
 
 
 def test_history_with_two_models_keeps_every_promise(history):

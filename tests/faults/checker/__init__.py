@@ -17,6 +17,7 @@ from tests.faults.checker.budget import (
     check_single_jobs,
 )
 from tests.faults.checker.devices import (
+    check_delivered_batches,
     check_device_batches,
     check_job_states,
     check_nonces,
@@ -73,6 +74,7 @@ _CHECKS = (
     check_relayed_jobs,
     check_job_states,
     check_device_batches,
+    check_delivered_batches,
     check_nonces,
     check_readings,
     check_labels,

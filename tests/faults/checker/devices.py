@@ -97,6 +97,19 @@ def check_device_batches(evidence: Evidence) -> Iterator[Violation]:
             yield Violation("saved.wrong_batch", f"{upload} is off by {error:g}")
 
 
+def check_delivered_batches(evidence: Evidence) -> Iterator[Violation]:
+    """A batch of a model with a package has the updates of the trainer in that very package."""
+    for upload in evidence.uploads.values():
+        batch, update_value = upload.batch, evidence.history.get_delivered_update(upload.batch.model_id)
+        if update_value is None or batch.members[0].sensor_id not in evidence.history.device_sensors:
+            continue
+        layout = evidence.history.get_layout(batch.model_id)
+        exact_sum = update_value * sum(member.weight for member in batch.members)
+        exact_sums = np.full((layout.block_count, layout.block_size), exact_sum)
+        if not (error := measure_batch_error(batch, layout, exact_sums)) < 1e-6:
+            yield Violation("saved.wrong_delivered_batch", f"{upload} is off by {error:g}")
+
+
 def check_nonces(evidence: Evidence) -> Iterator[Violation]:
     for digest, count in Counter(evidence.history.nonce_digests).items():
         if count > 1:

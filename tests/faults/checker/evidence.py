@@ -145,6 +145,7 @@ class Evidence:
             for upload in self.uploads.values()
             if upload.batch.members[0].sensor_id in history.device_sensors
             and upload.batch.base_version in history.models
+            and not history.get_delivered_update(upload.batch.model_id)
         ]
         # Expired rounds with a batch whose outcome no client has learned.
         self.unresolved_round_ids = {

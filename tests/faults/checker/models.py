@@ -9,7 +9,15 @@ from itertools import pairwise
 
 from msgspec.structs import asdict, replace
 
-from joulefed.protocol.messages import Batch, CheckIns, Decisions, FetchModel, RoundChanged, WatchRound
+from joulefed.protocol.messages import (
+    Batch,
+    CheckIns,
+    Decisions,
+    FetchModel,
+    ModelBlocks,
+    RoundChanged,
+    WatchRound,
+)
 from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import Mode, RoundPhase
 from tests.faults.checker.evidence import Evidence, Violation
@@ -18,7 +26,8 @@ from tests.faults.history import Exchange, History, RoundOutcome
 
 def select_model(history: History, model_id: int) -> History:
     """Return the rounds, batches and versions of one model, as if it were the only one."""
-    exchanges = filter(None, (_select_exchange(exchange, model_id) for exchange in history.exchanges))
+    all_exchanges = (*history.exchanges, *_list_appended_steps(history))
+    exchanges = filter(None, (_select_exchange(exchange, model_id) for exchange in all_exchanges))
     rounds = filter(None, (_select_outcome(outcome, model_id) for outcome in history.rounds))
     selected = replace(history, exchanges=list(exchanges), rounds=list(rounds), added_models={})
     if model_id == 0:
@@ -26,6 +35,17 @@ def select_model(history: History, model_id: int) -> History:
     model = history.added_models[model_id]
     settings = replace(history.settings, quorum=model.quorum, min_quorum=None)
     return replace(selected, settings=settings, layout=model.layout, models=model.versions, told_jobs=[])
+
+
+def _list_appended_steps(history: History) -> Iterator[Exchange]:
+    """Yield each step of another model in a fetch's reply as a fetch of its own."""
+    for exchange in history.select_exchanges(FetchModel, ModelBlocks):
+        base_ids = {item.model_id: item.base_id for item in exchange.request.other_models}
+        for item in exchange.reply.other_models:
+            request = FetchModel(0, base_id=base_ids[item.model_id], model_id=item.model_id)
+            block_count = history.get_layout(item.model_id).block_count
+            reply = ModelBlocks(item.version, b"", item.version_id, block_count, item.steps)
+            yield replace(exchange, request=request, reply=reply)
 
 
 def _select_exchange(exchange: Exchange, model_id: int) -> Exchange | None:

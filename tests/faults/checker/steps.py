@@ -34,6 +34,11 @@ def decode_levels(content: bytes, block_count: int, block_size: int, precision_b
         return levels.reshape(block_count, block_size).astype(np.float32) * scales[:, None]
 
 
+def _unpack_values(piece: bytes) -> bytes:
+    """`piece` is a Zstandard frame of the four byte planes of float32 values."""
+    return np.frombuffer(zstandard.decompress(piece), np.uint8).reshape(4, -1).T.tobytes()
+
+
 def decode_fetch(
     request: FetchModel,
     reply: ModelBlocks,
@@ -49,7 +54,8 @@ def decode_fetch(
         blocks = np.frombuffer(request.blocks, "<u4").tolist()
     if request.base_id is not None:
         blocks = blocks[: reply.block_count]
-    values = reply.values or b"".join(known_blocks[base_version, block] for block in blocks)
+    values = reply.values or b"".join(map(_unpack_values, reply.packed_values))
+    values = values or b"".join(known_blocks[base_version, block] for block in blocks)
     rows = np.frombuffer(values, "<f4").reshape(len(blocks), layout.block_size)
     for step in reply.steps:
         if step.block_count:

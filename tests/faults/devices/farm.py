@@ -32,7 +32,7 @@ from tests.faults.workload.fleet import ScriptedFleet
 from tests.support.gateway_farm import LABEL_KEY, get_secret
 
 DEVICE_TRAINER = f"{RecomputableTrainer.__module__}:{RecomputableTrainer.__name__}"
-_FARM_ID = "device-farm"
+DEVICE_FARM_ID = "device-farm"
 _COAP_SENSOR_COUNT = 16
 _MQTT_SENSOR_COUNT = 4
 _PLOT_COUNT = 4
@@ -155,8 +155,8 @@ class DeviceFarm:
         directory = self._cluster.directory / gateway_id
         port = self._stack.enter_context(reserve_ports(LOOPBACK_HOST))
         config = GatewayConfig(
-            **asdict(self._cluster.issue_gateway_config(_FARM_ID, gateway_id)),
-            farm_id=_FARM_ID,
+            **asdict(self._cluster.issue_gateway_config(DEVICE_FARM_ID, gateway_id)),
+            farm_id=DEVICE_FARM_ID,
             gateway_id=gateway_id,
             data_directory=directory / "data",
             model=self._model,
@@ -172,4 +172,4 @@ class DeviceFarm:
         self.gateways.append(GatewayProcess(directory, config, self._history, self._disk_type))
         self._stack.callback(self.gateways[-1].disk.close)
         self._fleet.context.start_task(self.gateways[-1].keep_running())
-        self._fleet.add_client(_FARM_ID, gateway_id)  # It resolves the batches that a lost disk held.
+        self._fleet.add_client(DEVICE_FARM_ID, gateway_id)  # It resolves the batches that a lost disk held.

@@ -7,19 +7,27 @@ import random
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
+from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
+from joulefed.deployment.trainer_packages import sign_package
 from joulefed.errors import InputError
+from joulefed.protocol.messages import Accepted, Batch
 from joulefed.protocol.models import ModelRole, Trial
 from joulefed.protocol.operator import ClusterStatus, NewModel
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings
+from tests.faults.devices import packaged_trainer
+from tests.faults.devices.farm import DEVICE_FARM_ID
 from tests.faults.harness import Harness, retry_until_available
 from tests.faults.history import AddedModel, ModelLimit
+from tests.support.packages import create_wheel
 
 _MAX_DELAY_S = 1.5  # Real seconds: about one round.
 _TRIAL_FARM_COUNT = 3
+_PACKAGE_PADDING_BYTES = 2**21  # So that a download takes several requests.
 
 
 class ModelOperator:
@@ -29,25 +37,48 @@ class ModelOperator:
         self._history = harness.history
         self._generator = random.Random(f"{seed}/models")
         self._is_stopping = False
-        self._task: asyncio.Task | None = None
+        self._tasks: list[asyncio.Task] = []
 
     async def start(self, changes_models: bool) -> None:
         """Add a model that stays, and with `changes_models` begin to replace others."""
         await self._add_model("frost", "frost")
         if changes_models:
-            self._task = self._harness.fleet.context.start_task(self._replace_models())
+            self._start_repeating(self._replace_model, "candidate")
+
+    def start_deliveries(self) -> None:
+        self._start_repeating(self._deliver_trainer, "delivered")
 
     async def stop(self) -> None:
-        """Finish the current replacement, which leaves the default model unretired."""
+        """Finish the current delivery and replacement, which leaves the default model unretired."""
         self._is_stopping = True
-        if self._task is not None:
-            await self._task
+        await asyncio.gather(*self._tasks)
 
-    async def _replace_models(self) -> None:
-        for number in itertools.count():
-            await self._replace_model(f"candidate-{number}")
-            if self._is_stopping:
-                return
+    def _start_repeating(self, change_model: Callable[[str], Awaitable[None]], name_prefix: str) -> None:
+        async def repeat_change() -> None:
+            for number in itertools.count():
+                await change_model(f"{name_prefix}-{number}")
+                if self._is_stopping:
+                    return
+
+        self._tasks.append(self._harness.fleet.context.start_task(repeat_change()))
+
+    async def _deliver_trainer(self, name: str) -> None:
+        """Add a model with a new package, and retire it once a real gateway has saved an update of it."""
+        update_value = self._generator.uniform(0.001, 0.01)
+        source = Path(packaged_trainer.__file__).read_text()
+        source += f"ConstantTrainer.update_value = {update_value}\n"
+        padding = self._generator.randbytes(_PACKAGE_PADDING_BYTES)
+        wheel = create_wheel({"packaged_trainer.py": source, "padding.bin": padding})
+        status = await self._add_model(name, "default", Trial(frozenset([DEVICE_FARM_ID])), wheel)
+        model_id = status.get_model(name).model_id
+        self._history.added_models[model_id].delivered_update = update_value
+        self._history.model_limits.append(ModelLimit(model_id, [DEVICE_FARM_ID], status.round_id))
+        while not any(
+            item.request.model_id == model_id for item in self._history.select_exchanges(Batch, Accepted)
+        ):
+            await self._harness.wait_for_status(RoundPhase.PUBLISHED, RoundPhase.ABANDONED)
+        self._harness.counts["packages.trained"] += 1
+        await self._retire_model(name)
 
     async def _replace_model(self, name: str) -> None:
         client = self._client
@@ -64,16 +95,24 @@ class ModelOperator:
             await self._run_command(
                 "promote", partial(client.promote_model, "default"), "default", ModelRole.SERVING
             )
-        status = await self._run_command(
-            "retire", partial(client.retire_model, name), name, ModelRole.RETIRED
-        )
+        await self._retire_model(name)
+
+    async def _retire_model(self, name: str) -> None:
+        retirement = partial(self._client.retire_model, name)
+        status = await self._run_command("retire", retirement, name, ModelRole.RETIRED)
         self._history.model_limits.append(ModelLimit(status.get_model(name).model_id, [], status.round_id))
 
-    async def _add_model(self, name: str, label_kind: str, trial: Trial | None = None) -> ClusterStatus:
+    async def _add_model(
+        self, name: str, label_kind: str, trial: Trial | None = None, wheel: bytes = b""
+    ) -> ClusterStatus:
         block_size = self._generator.choice((64, 128))
         specification = ModelSettings(
             parameter_count=block_size * self._generator.randint(4, 12), block_size=block_size
         )
+        package = None
+        if wheel:
+            specification = replace(specification, trainer="packaged_trainer:ConstantTrainer")
+            package = sign_package(self._harness.cluster.authority, wheel, name, label_kind, specification)
         quorum = max(self._history.settings.quorum // (10 if trial else 5), 1)
         weights = np.random.default_rng(self._generator.getrandbits(32)).random(
             specification.parameter_count, np.float32
@@ -85,6 +124,8 @@ class ModelOperator:
             weights=weights.tobytes(),
             settings={"quorum": quorum, "priority": self._generator.randint(-1, 0)},
             label_kind=label_kind,
+            package=package,
+            wheel=wheel,
         )
         role = ModelRole.CANDIDATE if trial else ModelRole.SERVING
         status = await self._run_command("add", partial(self._client.add_model, request), name, role)
