@@ -6,8 +6,8 @@ randomized, unlike the thermometer values of frost_model.py.
 
 import numpy as np
 
-from joulefed.learning.labels import compute_bit_losses, compute_bit_probabilities, decode_label_bits
-from joulefed.learning.trainer import Evaluation, TrainedSlice
+from joulefed.learning.labels import compute_bit_probabilities, decode_label_bits, evaluate_risks
+from joulefed.learning.trainer import TrainedSlice
 
 DAY_S = 86400
 MIN_READING_COUNT = 8
@@ -55,9 +55,7 @@ class FrostRiskTrainer:
 
     def evaluate_slice(self, model_slice, readings, observations):
         risks = self.predict_values(model_slice, readings, observations.times_s)
-        is_covered = np.isfinite(risks)
-        losses = compute_bit_losses(risks[is_covered], decode_label_bits(observations.values[is_covered]))
-        return Evaluation(float(losses.sum()), len(losses))
+        return evaluate_risks(risks, observations.values)
 
     def predict_values(self, model_slice, readings, times_s):
         return compute_risks(build_features(readings, times_s), model_slice.values[0])

@@ -12,8 +12,8 @@ from safetensors.torch import save_file
 from torch import nn
 
 from joulefed.learning.job_context import JobContext
-from joulefed.learning.labels import compute_bit_losses, compute_bit_probabilities, decode_label_bits
-from joulefed.learning.trainer import Evaluation, TrainedSlice
+from joulefed.learning.labels import compute_bit_probabilities, decode_label_bits, evaluate_risks
+from joulefed.learning.trainer import TrainedSlice
 from joulefed.modelfile import split_tensors
 
 HOUR_S = 3600
@@ -127,9 +127,7 @@ class NetworkTrainer:
 
     def evaluate_slice(self, model_slice, readings, observations):
         risks = self.predict_values(model_slice, readings, observations.times_s)
-        is_covered = np.isfinite(risks)
-        losses = compute_bit_losses(risks[is_covered], decode_label_bits(observations.values[is_covered]))
-        return Evaluation(float(losses.sum()), len(losses))
+        return evaluate_risks(risks, observations.values)
 
     def predict_values(self, model_slice, readings, times_s):
         inputs, is_covered = build_inputs(readings, times_s)

@@ -7,6 +7,7 @@ from joulefed.learning.labels import (
     MIN_LABEL_EPSILON,
     compute_bit_losses,
     decode_label_bits,
+    evaluate_risks,
     randomize_labels,
 )
 from joulefed.learning.series import Observations
@@ -66,6 +67,11 @@ def test_labels_decode_to_their_bits_and_flip_probability(epsilon, value_range):
     bits, flip_probabilities = decode_label_bits(labels.astype(np.float32), value_range)
     assert bits.tolist() == (labels > value_range[1]).tolist()
     assert flip_probabilities == pytest.approx(1 / (1 + math.exp(epsilon)), rel=1e-3)
+
+
+def test_evaluation_leaves_out_labels_without_a_risk():
+    evaluation = evaluate_risks(np.array([0.25, math.nan, 0.5]), np.float32([1, 1, 0]))
+    assert evaluation == pytest.approx((math.log(8), 2))
 
 
 def test_true_labels_decode_to_fractions_without_flips():

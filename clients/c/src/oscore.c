@@ -137,22 +137,28 @@ static bool encode_aad(const jf_nonce_input *request, uint8_t *buffer, jf_bytes 
     return is_encoded;
 }
 
+typedef struct {
+    uint8_t nonce[JF_AEAD_NONCE_BYTES];
+    uint8_t aad_buffer[MAX_AAD_BYTES];
+    jf_bytes aad; /* Points into aad_buffer. */
+} aead_input;
+
+static bool prepare_aead_input(const jf_oscore_keys *keys, const jf_nonce_input *request,
+                               const jf_nonce_input *nonce, aead_input *input) {
+    compute_nonce(keys, nonce, input->nonce);
+    return encode_aad(request, input->aad_buffer, &input->aad);
+}
+
 bool jf_encrypt_message(const jf_oscore_keys *keys, const jf_nonce_input *request,
                         const jf_nonce_input *nonce, uint8_t *data, size_t length) {
-    uint8_t aead_nonce[JF_AEAD_NONCE_BYTES];
-    uint8_t aad_buffer[MAX_AAD_BYTES];
-    jf_bytes aad;
-    compute_nonce(keys, nonce, aead_nonce);
-    return encode_aad(request, aad_buffer, &aad) &&
-           jf_encrypt_ccm(keys->sender_key, aead_nonce, aad, data, length);
+    aead_input input;
+    return prepare_aead_input(keys, request, nonce, &input) &&
+           jf_encrypt_ccm(keys->sender_key, input.nonce, input.aad, data, length);
 }
 
 bool jf_decrypt_message(const jf_oscore_keys *keys, const jf_nonce_input *request,
                         const jf_nonce_input *nonce, uint8_t *data, size_t length) {
-    uint8_t aead_nonce[JF_AEAD_NONCE_BYTES];
-    uint8_t aad_buffer[MAX_AAD_BYTES];
-    jf_bytes aad;
-    compute_nonce(keys, nonce, aead_nonce);
-    return encode_aad(request, aad_buffer, &aad) &&
-           jf_decrypt_ccm(keys->recipient_key, aead_nonce, aad, data, length);
+    aead_input input;
+    return prepare_aead_input(keys, request, nonce, &input) &&
+           jf_decrypt_ccm(keys->recipient_key, input.nonce, input.aad, data, length);
 }

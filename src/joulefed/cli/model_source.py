@@ -1,6 +1,7 @@
 """Where `model predict` gets its model: a gateway's disk, the cluster, or an exported file."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from datetime import tzinfo
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple, cast
@@ -15,6 +16,7 @@ from joulefed.config import ConfigKind, load_config
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig, ModelConfig
 from joulefed.gateway.forecast.guard import IDENTITY_FILE_NAME, SERVED_FILE_NAME
+from joulefed.gateway.forecast.prediction import Predictor
 from joulefed.gateway.jobs.delivered_code import DeliveredCode
 from joulefed.gateway.jobs.model_trainers import find_local_code
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord, assign_slices
@@ -43,6 +45,20 @@ class ModelSource(NamedTuple):
     @property
     def farm_id(self) -> str | None:
         return self.gateway.farm_id if self.gateway else None
+
+    def create_predictor(
+        self, readings_path: Path, mappings: Sequence[str], time_zone: tzinfo | None
+    ) -> Predictor:
+        return Predictor(
+            self.settings,
+            self.model,
+            self.sensors,
+            readings_path,
+            mappings,
+            self.farm_id,
+            time_zone,
+            self.trainer,
+        )
 
 
 def load_model_source(

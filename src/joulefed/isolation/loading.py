@@ -1,5 +1,6 @@
 """Importing the trainer that the settings name into this process."""
 
+import math
 import os
 import pkgutil
 from pathlib import Path
@@ -11,6 +12,7 @@ from joulefed.learning.job_context import get_hyperparameter_defaults
 from joulefed.learning.labels import accepts_randomized_labels
 from joulefed.learning.metrics import get_metric_ranges
 from joulefed.learning.plausibility import get_channel_ranges
+from joulefed.learning.series import MAX_TIME_S
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.settings import ModelSettings
 
@@ -39,7 +41,17 @@ def load_trainer(settings: ModelSettings) -> Trainer:
 
 
 def check_attributes(trainer: Trainer) -> None:
-    """Raise InputError if an optional attribute is invalid."""
+    """Raise InputError if an attribute is invalid."""
+    channel_names = trainer.channel_names
+    if isinstance(channel_names, str) or len(channel_names) == 0:
+        raise InputError(f"channel_names={channel_names!r} is not a tuple of one or more names")
+    if not 0 <= trainer.history_s <= MAX_TIME_S:
+        raise InputError(f"history_s={trainer.history_s} is not between 0 and {MAX_TIME_S}")
+    low, high = trainer.observation_range
+    if not low < high:
+        raise InputError(f"observation_range=({low}, {high}) is not (lowest, highest)")
+    if accepts_randomized_labels(trainer) and math.isinf(high - low):
+        raise InputError(f"observation_range=({low}, {high}) must be finite with accepts_randomized_labels")
     get_channel_ranges(trainer)
     get_hyperparameter_defaults(trainer)
     get_metric_ranges(trainer)

@@ -13,7 +13,7 @@ from msgspec import Meta
 
 from joulefed.learning.blocks import Floats, Values
 from joulefed.learning.series import Observations, Times
-from joulefed.learning.trainer import Trainer
+from joulefed.learning.trainer import Evaluation, Trainer
 from joulefed.protocol.fields import Counter
 from joulefed.protocol.models import DEFAULT_LABEL_KIND
 from joulefed.protocol.outcomes import LabelPolicy
@@ -133,6 +133,13 @@ def compute_bit_losses(risks: Floats, labels: LabelBits) -> Floats:
     probabilities = probabilities.clip(MIN_BIT_PROBABILITY, 1 - MIN_BIT_PROBABILITY)
     losses: Floats = -labels.bits * np.log(probabilities) - (1 - labels.bits) * np.log1p(-probabilities)
     return losses
+
+
+def evaluate_risks(risks: Floats, labels: Values) -> Evaluation:
+    """Return the result of `evaluate_slice` for labels in (0, 1). A risk of NaN is left out."""
+    is_covered = np.isfinite(risks)
+    losses = compute_bit_losses(risks[is_covered], decode_label_bits(labels[is_covered]))
+    return Evaluation(float(losses.sum()), len(losses))
 
 
 def _draw_uniforms(key: bytes, plot_id: str, times_s: Times) -> Floats:

@@ -19,7 +19,6 @@ from joulefed.dashboard.losses import track_losses
 from joulefed.dashboard.server import serve_dashboard
 from joulefed.deployment.access import resend_revocations
 from joulefed.errors import InputError, JoulefedError
-from joulefed.gateway.forecast.prediction import Predictor
 from joulefed.learning.blocks import Values
 from joulefed.protocol.membership import MAX_PORT
 from joulefed.protocol.models import DEFAULT_MODEL_NAME
@@ -66,16 +65,7 @@ def _create_loss_function(
     time_zone: tzinfo | None,
 ) -> LossFunction:
     source = load_model_source(config, None, None, name)
-    predictor = Predictor(
-        source.settings,
-        source.model,
-        source.sensors,
-        readings,
-        mappings,
-        source.farm_id,
-        time_zone,
-        source.trainer,
-    )
+    predictor = source.create_predictor(readings, mappings, time_zone)
     label_file = predictor.load_labels(observations, source.farm_id)
     predictor.compute_score(label_file)  # Refuses files without a common plot and time.
     print_notes(predictor.notes)

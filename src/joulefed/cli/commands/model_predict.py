@@ -9,7 +9,6 @@ from joulefed.cli.model_options import NameOption
 from joulefed.cli.model_source import load_model_source
 from joulefed.cli.output import JsonOption, print_json, print_notes, print_table
 from joulefed.cli.sensor_options import ColumnOption, TimeZoneOption
-from joulefed.gateway.forecast.prediction import Predictor
 from joulefed.protocol.models import DEFAULT_MODEL_NAME
 
 
@@ -35,16 +34,7 @@ def run_command(
 ) -> None:
     """Predict each plot's risk at its newest readings in a file."""
     source = load_model_source(config, model, trainer, name)
-    predictor = Predictor(
-        source.settings,
-        source.model,
-        source.sensors,
-        file,
-        mappings or (),
-        source.farm_id,
-        time_zone,
-        source.trainer,
-    )
+    predictor = source.create_predictor(file, mappings or (), time_zone)
     if source.gateway and source.gateway_model:
         predictor.adapt_to_farm(source.gateway, source.gateway_model, may_keep_older=model is None)
     forecast = predictor.compute_forecast()
