@@ -3,10 +3,10 @@
 import tomllib
 
 import msgspec
+import numpy as np
 import pytest
 
 from joulefed.protocol.outcomes import PolicyName
-from joulefed.simulation.experiment import run_policy
 from joulefed.simulation.reporting.measures import MeasureRecorder
 from joulefed.simulation.virtual.runner import Simulation
 from joulefed.simulation.world.devices import draw_devices
@@ -63,8 +63,9 @@ def test_gateway_that_dies_between_rounds_causes_no_slow_local_jobs():
     assert measures.publish_delay_p99_s < 75
 
 
-def test_further_gateways_cost_a_solar_fleet_no_rounds_at_night():
-    keys = "round_count = 18\nround.batch_interval_s = 2.0\nsensor.harvest_profile = 'solar'"
+def simulate_solar_night(seed):
+    """Return recorders for one and two gateways per farm, up to the former's first abandoned round."""
+    keys = f"seed = {seed}\nround_count = 18\nround.batch_interval_s = 2.0\nsensor.harvest_profile = 'solar'"
     keys += "\nfleet.farm_sizes = [200, 200]"
     single, double = (
         msgspec.convert(tomllib.loads(f"{keys}\nfleet.gateways_per_farm = {count}"), Scenario)
@@ -72,12 +73,32 @@ def test_further_gateways_cost_a_solar_fleet_no_rounds_at_night():
     )
     devices = draw_devices(double)
     devices.sensors.goodput_bps[:] = draw_devices(single).sensors.goodput_bps
-    expected, actual = run_policy(World(single)), run_policy(World(double, devices))
-    count = expected.measures.published_count
-    assert count <= actual.measures.published_count < 18
-    expected_j, actual_j = (sum(item.energy_j for item in run.rounds[:count]) for run in (expected, actual))
-    assert actual_j < 1.07 * expected_j  # 39 seeds give 0.93 to 1.072, and 1.02 on average.
-    assert actual.measures.energy_per_update_j < 1.05 * expected.measures.energy_per_update_j
+    worlds = (World(single), World(double, devices))
+    simulations = [Simulation(world, PolicyName.INCREMENTAL) for world in worlds]
+    recorders = [MeasureRecorder(world) for world in worlds]
+    for _ in range(single.round_count):
+        for simulation, recorder in zip(simulations, recorders, strict=True):
+            recorder.add_round(simulation.run_round())
+        if recorders[0].rounds[-1].round_delay_s is None:
+            return recorders
+    pytest.fail(f"with seed={seed}, the energy lasted for all {single.round_count} rounds")
+
+
+def summarize_night(recorder):
+    """Return the published count, the energy before the last round, and the energy per update of all."""
+    measures = recorder.compute_measures()
+    total_j = sum(item.energy_j for item in recorder.rounds[:-1])
+    return measures.published_count, total_j, measures.energy_per_update_j
+
+
+def test_further_gateways_cost_a_solar_fleet_little_energy_at_night():
+    """One seed cannot show it, because the last round that the energy allows changes each figure by 7%."""
+    single, double = zip(*map(simulate_solar_night, range(1, 9)), strict=True)
+    expected_count, expected_total_j, expected_update_j = np.mean(list(map(summarize_night, single)), axis=0)
+    actual_count, actual_total_j, actual_update_j = np.mean(list(map(summarize_night, double)), axis=0)
+    assert actual_count > expected_count - 0.5
+    assert actual_total_j < 1.05 * expected_total_j
+    assert actual_update_j < 1.05 * expected_update_j
 
 
 def test_rounds_resume_after_total_loss():
