@@ -213,7 +213,8 @@ class LogChecker:
 
         A mark follows its revocation, so it may be in the next round.
         """
-        if not segment.revoked_gateways:
+        logged = segment.revoked_gateways  # For a segment of an earlier release, `control` alone decides.
+        if logged == () or not self._revocation_round_ids:
             return
         ledger = partition.ledger
         bound = np.unique(sensors[ledger.find_bound_sensors(sensors)])
@@ -222,7 +223,7 @@ class LogChecker:
                 gateway.index
                 for farm in partition.registry.farms.values()
                 for gateway in farm.gateways.values()
-                if gateway.index in segment.revoked_gateways
+                if (logged is None or gateway.index in logged)
                 and self._revocation_round_ids.get(gateway.entry.serial, math.inf) <= segment.round_id + 1
             ]
             ledger.jobs.write_rows(bound[np.isin(ledger.jobs.gateway[bound], revoked)], is_withdrawn=True)

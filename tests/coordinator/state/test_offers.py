@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_log
 from joulefed.coordinator.log.replay import replay_log
-from joulefed.coordinator.state import rounds
+from joulefed.coordinator.state import check_ins, rounds
 from joulefed.coordinator.state.exclusions import start_exclusions
 from joulefed.coordinator.state.partition import Partition
 from joulefed.errors import UnavailableError
@@ -160,17 +160,22 @@ async def test_audit_accepts_a_job_in_place_of_an_offer_only_if_its_gateway_was_
     assert "differs from an offer" in violation
 
 
-async def test_audit_reports_an_offer_that_was_replaced_before_the_revocation(log, monkeypatch):
+@pytest.mark.parametrize("logs_revocations", [True, False])
+async def test_audit_reports_an_offer_replaced_before_the_revocation_unless_0_4_0_logged_it(
+    log, monkeypatch, logs_revocations
+):
     assert len(send_report(log, 1).offers) == 3
     log.connect_gateway(SENDERS["sibling"])
     log.now_s = log.entry.opened_at_s + 60.0
     with monkeypatch.context() as patch:
         patch.setattr(Ledger, "find_obsolete_offers", lambda _, sensors: sensors >= 0)
+        if not logs_revocations:
+            patch.setattr(check_ins, "_disable_excluded_gateways", lambda *_: None)
         log.send_request(build_check_ins("abc", "sibling", sequence=2), SENDERS["sibling"])
     log.control = replace(log.control, revoked_serials=frozenset([GATEWAY.serial]))
     log.control = start_exclusions(log.view)
-    (violation,) = (await audit_log(log.read_blob, log.view)).violations
-    assert "differs from an offer" in violation
+    violations = (await audit_log(log.read_blob, log.view)).violations
+    assert ["differs from an offer" in violation for violation in violations] == [True] * logs_revocations
 
 
 def test_offers_are_cancelled_when_a_sibling_joins_that_could_not_replace_them(log):

@@ -252,7 +252,8 @@ class StoredSegment(LogEntry, frozen=True, kw_only=True):
     archive: RoundArchive | None = None
     planner_error: str | None = None  # A defect that made `plan` a fallback.
     added_counts: dict[int, Counts] | None = None  # With `counts`: the part of each model besides model 0.
-    revoked_gateways: tuple[int, ...] = ()  # Those whose offers `plan` may replace. Only the audit reads it.
+    # For the audit: those whose offers `plan` may replace. None without a plan, and until release 0.4.0.
+    revoked_gateways: tuple[int, ...] | None = None
 
 
 class Segment(StoredSegment, frozen=True, kw_only=True):

@@ -60,7 +60,7 @@ class PlannedCheckIns(NamedTuple):
     arrays: tuple[Reports, Plan] | None = None  # The content of `entry`.
     lost_sensors: tuple[int, ...] = ()
     planner_error: str | None = None
-    revoked_gateways: tuple[int, ...] = ()
+    revoked_gateways: tuple[int, ...] | None = None
 
 
 def plan_check_ins(
@@ -126,7 +126,7 @@ def plan_check_ins(
         (reports, plan) if is_logged else None,
         tuple(lost_sensors.tolist()),
         planner_error,
-        revoked_gateways,
+        revoked_gateways if is_logged else None,
     )
 
 
