@@ -34,6 +34,9 @@ PER_MODEL_SETTING_NAMES = frozenset(
     }
 )
 RoundDuration = Annotated[float, Meta(ge=0.001, le=MAX_QUANTITY)]  # The planner divides by it.
+# A rate in Gbit/s or Mbit/s by mistake would reserve the link for hours, also after its correction.
+LinkRate = Annotated[float, Meta(ge=1e6, le=MAX_QUANTITY)]
+NoiseStd = Annotated[float, Meta(ge=1e-12, le=MAX_QUANTITY)]  # A gateway divides by a fraction of it.
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -59,9 +62,9 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     max_weight: Positive = 1000.0  # Upper bound on the weight of one sensor's update.
     precision_bits: PrecisionBits = DITHERED_BITS  # Per parameter, of a batch's sums and of a version's step.
     # Per parameter of a version, from all farms together. Default: derived from the model's size.
-    noise_std: Positive | None = None
+    noise_std: NoiseStd | None = None
     min_cohort_size: PositiveCount = 1000  # At least so many gateways take part from a round's opening.
-    link_bps: Positive = 1e9  # Of each replica's network link. Large batches are spread out to fit it.
+    link_bps: LinkRate = 1e9  # Of each replica's network link. Large batches are spread out to fit it.
     # Of a custom model: after this many versions without a lower validation loss, it returns to the best.
     rest_after_versions: PositiveCount = 6
     # Trains from the newest version in every period, whatever its validation. Off by default, because that

@@ -211,6 +211,12 @@ def test_shared_settings_change_for_all_models_and_the_others_for_one():
         add_model(log, "other", period_s=60)
 
 
+@pytest.mark.parametrize(("name", "value"), [("link_bps", "10"), ("noise_std", "5e-324")])
+def test_setting_that_gateways_would_not_recover_from_is_refused(name, value):
+    with pytest.raises(InputError, match=rf">= .*\.{name}"):
+        model_commands.change_settings(MemoryLog().control, "default", {name: value}, None)
+
+
 async def test_model_with_a_longer_period_is_due_until_it_publishes_and_idle_periods_are_skipped():
     log = MemoryLog()
     add_model(log, "slow", training_period_s=2700)

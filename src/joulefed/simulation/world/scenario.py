@@ -12,6 +12,7 @@ from joulefed.protocol.models import DEFAULT_MODEL_NAME, MAX_MODEL_COUNT, ModelN
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.protocol.settings import (
     MAX_PARAMETER_COUNT,
+    LinkRate,
     ModelSettings,
     PrecisionBits,
     RoundSettings,
@@ -164,7 +165,7 @@ class CoordinatorTable(Settings, frozen=True):
     commit_s: NonNegative = 0.1  # From a request's arrival to its reply: the wait for a group commit.
     publish_s: NonNegative = 0.2  # From the quorum's last commit to the commit of the version.
     replica_count: PositiveCount = 3  # A majority receives each batch. Each sends a part of the versions.
-    link_bps: Positive = RoundSettings(quorum=1).link_bps  # Of each replica, in each direction.
+    link_bps: LinkRate = RoundSettings(quorum=1).link_bps  # Of each replica, in each direction.
 
 
 class EventKind(StrEnum):
