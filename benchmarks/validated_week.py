@@ -2,7 +2,8 @@
 
 There are 96 periods a day, and one new label per plot and day. It prints the test loss of the forecast's
 version, as a percentage above central training on all of the week's labels. With --defaults, batches, steps
-and scores have the product's default noise and coding, and each farm checks the best version.
+and scores have the product's default noise and coding, and each farm checks the best version. It then also
+prints that of the forecasts, which each farm fine-tunes, after 6 hours, 1 day and 7 days.
 """
 
 import argparse
@@ -15,7 +16,9 @@ import numpy as np
 import torch
 from msgspec.structs import replace
 
+from joulefed.client.versions import CachedModel
 from joulefed.coordinator.state import validation
+from joulefed.gateway.forecast.fine_tuning import fine_tune_model
 from joulefed.gateway.forecast.guard import MAX_LOSS_INCREASE
 from joulefed.gateway.jobs.score_noise import ScoreNoise, ScoreSeries
 from joulefed.gateway.jobs.validation import MIN_LABEL_COUNT, round_loss
@@ -27,12 +30,13 @@ from joulefed.learning.held_out import compute_validation_losses, split_history
 from joulefed.learning.series import Observations
 from joulefed.learning.steps import compute_version
 from joulefed.learning.tensors import get_model_table
+from joulefed.learning.update_average import UpdateAverage, extend_average
 from joulefed.protocol.messages import Member
 from joulefed.protocol.settings import ModelSettings
 from joulefed.protocol.training import TrainingState, Validation, ValidationFigures, VersionLoss
 from quality.federation import DEFAULT_SETTINGS, FarmBatch, Federation, build_inputs
 from quality.memory_ledger import MemoryLedger
-from quality.synthetic_farms import HISTORY_DAY_COUNT, Farm, Plot, generate_farms
+from quality.synthetic_farms import HISTORY_DAY_COUNT, Farm, Plot, generate_farms, list_evidence
 
 DAY_COUNT = 7
 
@@ -40,7 +44,8 @@ DAY_COUNT = 7
 class Period(NamedTuple):
     has_round: bool
     best_loss: float  # Of the fleet's choice.
-    forecast_loss: float
+    forecast_loss: float  # Of the version that each farm has chosen.
+    fine_tuned_loss: float | None
 
 
 class Examples(NamedTuple):
@@ -62,6 +67,7 @@ class ValidatedFederation(Federation):
         versions = {version: self.trainer.initialize_weights()}
         test_losses: dict[int, Floats] = {}  # By farm.
         periods = []
+        fine_tuned_periods = (periods_per_day // 4, periods_per_day - 1, DAY_COUNT * periods_per_day - 1)
         for day in range(DAY_COUNT):
             self.known_days = slice(HISTORY_DAY_COUNT - history_day_count, HISTORY_DAY_COUNT + day + 1)
             examples = [self._collect_held_out_examples(farm) for farm in self.farms]
@@ -92,9 +98,9 @@ class ValidatedFederation(Federation):
                     test_losses[best_version] = self._compute_test_losses(versions[best_version])
                     forecast_versions = self.choose_forecast_versions(best_version, versions[best_version])
                 forecast_losses = [test_losses[key][index] for index, key in enumerate(forecast_versions)]
-                periods.append(
-                    Period(not state.is_resting, test_losses[best_version].mean(), np.mean(forecast_losses))
-                )
+                losses = (test_losses[best_version].mean(), np.mean(forecast_losses))
+                fine_tuned_loss = self.compute_fine_tuned_loss() if period in fine_tuned_periods else None
+                periods.append(Period(not state.is_resting, *losses, fine_tuned_loss))
                 if not state.is_resting:
                     versions[version + 1] = self.run_round(versions[version], period + 1)
                     version += 1
@@ -108,6 +114,10 @@ class ValidatedFederation(Federation):
     def choose_forecast_versions(self, best_version: int, weights: Values) -> list[int]:
         """Return each farm's, given the fleet's new choice."""
         return [best_version] * len(self.farms)
+
+    def compute_fine_tuned_loss(self) -> float | None:
+        """Return the test loss of the farms' forecasts, if they differ from their versions."""
+        return None
 
     def _collect_held_out_examples(self, farm: Farm) -> Examples:
         inputs = []
@@ -157,6 +167,8 @@ class DefaultFederation(ValidatedFederation):
             for store in self._stores.values()
         ]
         self._forecast_versions = [0] * len(self.farms)
+        self._forecast_weights = [self.trainer.initialize_weights()] * len(self.farms)
+        self._averages: dict[str, UpdateAverage] = {}  # By farm id.
         self._reference_losses = [math.inf] * len(self.farms)
         self._true_examples = [self._collect_true_examples(farm) for farm in self.farms]
 
@@ -168,14 +180,18 @@ class DefaultFederation(ValidatedFederation):
             noise.WeightedDays(update.weight, noise.count_days(times_s))
             for update, times_s in zip(batch.updates, batch.times_s, strict=True)
         ]
-        store = self._stores[batch.farm.farm_id]
+        farm_id = batch.farm.farm_id
+        sums = sum_updates(batch.updates)
+        average = extend_average(self._averages.get(farm_id), batch.round_id, sums, members)
+        self._averages[farm_id] = average
+        store = self._stores[farm_id]
         signal_ratio, budget = store.ledger.budget.spend_on_batch(
-            batch.round_id, self.time_s, members, self.signal_ratio
+            batch.round_id, self.time_s, [average.days], self.signal_ratio
         )
         store.save_ledger(replace(store.ledger, budget=budget))
         noise_std = noise.compute_noise_std(table.layout, len(members) / settings.quorum, settings.noise_std)
         noise_std *= budget.noise_fraction
-        sums = sum_updates(batch.updates)
+        sums = average.scale_to_batch(sums)
         sums = noise.add_noise(sums, batch.weight, table, noise_std, signal_ratio, self._generator.bytes)
         message = replace(
             pack_batch(batch.round_id, 0, [Member("farm", batch.weight)], sums), noise_std=noise_std
@@ -213,8 +229,19 @@ class DefaultFederation(ValidatedFederation):
             loss = float(torch.nn.functional.binary_cross_entropy(risks, labels[:, days].flatten()))
             if loss <= (1 + MAX_LOSS_INCREASE) * self._reference_losses[index]:
                 self._forecast_versions[index] = best_version
+                self._forecast_weights[index] = weights
                 self._reference_losses[index] = min(loss, self._reference_losses[index])
         return self._forecast_versions.copy()
+
+    def compute_fine_tuned_loss(self) -> float:
+        blocks = self._table.all_blocks
+        losses = []
+        for index, farm in enumerate(self.farms):
+            model = CachedModel(0, blocks, self._forecast_weights[index])
+            evidence = list_evidence(farm, blocks, self.known_days)
+            weights = fine_tune_model(self.trainer, model, evidence, farm.farm_id).values
+            losses.append(self._compute_test_losses(weights)[index])
+        return float(np.mean(losses))
 
     @staticmethod
     def _collect_true_examples(farm: Farm) -> tuple[torch.Tensor, torch.Tensor]:
@@ -256,6 +283,11 @@ def main() -> None:
         "excess_percent_by_day": excess[periods_per_day - 1 :: periods_per_day].tolist(),
         "worst_excess_percent_after_6_hours": excess[periods_per_day // 4 :].max(),
         "worst_excess_percent_after_1_day": excess[periods_per_day:].max(),
+        "fine_tuned_excess_percent": [
+            round(100 * (period.fine_tuned_loss / central_loss - 1), 2)
+            for period in periods
+            if period.fine_tuned_loss
+        ],
     }
     print(json.dumps(vars(arguments) | result))
 

@@ -7,7 +7,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from joulefed.learning.blocks import Floats
+from joulefed.gateway.forecast.evidence import SensorEvidence
+from joulefed.gateway.store.farm_store import SensorRecord
+from joulefed.learning.blocks import Blocks, Floats
 from joulefed.learning.labels import DEFAULT_LABEL_EPSILON, LABEL_KEY_BYTES, randomize_labels
 from joulefed.learning.logistic import compute_sigmoid
 from joulefed.learning.series import Observations, Readings
@@ -65,6 +67,20 @@ def generate_farms(
         ]
         farms.append(Farm(farm_id, plots))
     return farms
+
+
+def list_evidence(farm: Farm, blocks: Blocks, days: slice) -> list[SensorEvidence]:
+    """Return what the farm's forecast learns from: each plot's true labels of `days`."""
+    return [
+        SensorEvidence(
+            SensorRecord(
+                sensor_id=plot.plot_id, plot_id=plot.plot_id, blocks=blocks.tobytes(), master_secret=b""
+            ),
+            plot.readings,
+            Observations(plot.true_labels.times_s[days], plot.true_labels.values[days]),
+        )
+        for plot in farm.plots
+    ]
 
 
 def _generate_plot(

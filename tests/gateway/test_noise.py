@@ -46,6 +46,15 @@ async def test_batch_of_a_custom_model_has_noise_and_the_observation_count(farm,
     assert np.frombuffer(batch.sums, "<f4").std() == pytest.approx(member.weight * batch.noise_std, rel=0.2)
 
 
+async def test_heavy_clipping_is_reported_only_on_the_farm(farm):
+    farm.enroll_sensors(*"abc")
+    gateway = await farm.start_gateway(model=FAULTY_MODEL)
+    for sensor_id in "abc":
+        await run_job(farm, sensor_id, create_update(5.0))
+    assert gateway.models.find_clipping_fault()
+    assert not gateway._health._measure_health().is_clipping
+
+
 async def test_stored_batch_without_noise_is_not_sent(farm):
     farm.coordinator.assign_job("a", Mode.LOCAL)
     store_batch(farm, {"a": 0.125})

@@ -6,6 +6,7 @@ import pytest
 from joulefed.learning.labels import (
     MIN_LABEL_EPSILON,
     compute_bit_losses,
+    compute_label_tag,
     decode_label_bits,
     evaluate_risks,
     randomize_labels,
@@ -33,6 +34,13 @@ def test_labels_are_unbiased_and_take_only_two_values(value, value_range):
     labels = randomize(value, value_range=value_range)
     assert labels.mean() == pytest.approx(value, abs=4 * labels.std() / math.sqrt(COUNT))
     assert set(labels) == set(randomize(value_range[0], value_range=value_range))
+
+
+def test_label_tag_changes_with_a_label_and_cannot_be_computed_without_the_key():
+    histories = [{"plot": Observations(np.array([0]), np.array([value], np.float32))} for value in (0, 1)]
+    tags = [compute_label_tag(history, key) for history in histories for key in (KEY, KEY, bytes(32))]
+    assert tags[0] == tags[1]
+    assert len(set(tags)) == 4
 
 
 def test_corrected_value_does_not_reveal_its_direction():

@@ -33,7 +33,7 @@ from joulefed.protocol.training import TrainingState
 
 MAX_NAME_COUNT = 20
 # The root of the farms' squared signal ratios, below which a model hardly learns (journal/update-noise.md).
-MIN_FLEET_SIGNAL_RATIO = 10.0
+MIN_FLEET_SIGNAL_RATIO = 8.5
 NOISE_PROTOCOL_VERSION = 4
 
 
@@ -137,8 +137,9 @@ def find_noise_problems(gateways: list[GatewayLoad]) -> Iterator[Finding]:
     fleet_ratio = math.hypot(*ratios)
     if 2 * len(ratios) > len(active) and fleet_ratio < MIN_FLEET_SIGNAL_RATIO:
         detail = (
-            f"the model will hardly learn: {len(ratios)} gateway(s) add noise, and their joint signal ratio "
-            f"of {fleet_ratio:.1f} is below {MIN_FLEET_SIGNAL_RATIO:g}"
+            f"the shared model will hardly learn: {len(ratios)} gateway(s) add noise, and their joint "
+            f"signal ratio of {fleet_ratio:.1f} is below {MIN_FLEET_SIGNAL_RATIO:g}; "
+            "each forecast depends mostly on its own farm's observations"
         )
         fix = "add farms, or raise update_signal_ratio in gateway.toml where the farm agrees; inf opts out"
         yield Finding("noise", Severity.WARNING, detail, fix)

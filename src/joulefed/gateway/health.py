@@ -107,6 +107,7 @@ class HealthMonitor:
         with suppress(OSError):
             free_disk_bytes = shutil.disk_usage(self._config.data_directory).free
         clipping_fault = self.fault_sources.get("updates", lambda: None)()
+        signal_ratio = self.get_signal_ratio()
         cpu_load = os.getloadavg()[2] / (os.cpu_count() or 1)
         membership = MembershipCache(self._config).membership
         backhaul_bps, backhaul_rtt_s = self.estimate_link() or (None, None)
@@ -120,8 +121,9 @@ class HealthMonitor:
             backhaul_bps,
             backhaul_rtt_s,
             member_generation=membership.generation,
-            signal_ratio=self.get_signal_ratio(),
-            is_clipping=clipping_fault is not None and not self._declarer.withholds_results,
+            signal_ratio=signal_ratio,
+            # The bit has no noise, so changes of `round.clip_norm` could bisect the updates' exact norm.
+            is_clipping=clipping_fault is not None and signal_ratio is None,
         )
 
     def _is_declaration_due(self) -> bool:

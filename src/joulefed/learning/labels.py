@@ -5,6 +5,7 @@ label. No draw depends on the value, so a corrected value reveals that it change
 """
 
 import math
+from collections.abc import Mapping
 from typing import Annotated, Any, NamedTuple
 
 import numpy as np
@@ -12,7 +13,7 @@ from blake3 import blake3
 from msgspec import Meta
 
 from joulefed.learning.blocks import Floats, Values
-from joulefed.learning.series import Observations, Times
+from joulefed.learning.series import Observations, Times, encode_rows
 from joulefed.learning.trainer import Evaluation, Trainer
 from joulefed.protocol.fields import Counter
 from joulefed.protocol.models import DEFAULT_LABEL_KIND
@@ -105,6 +106,14 @@ def randomize_labels(
     debiased = (low + high) / 2 + signs * (high - low) / 2 / correlations
     values = np.where(np.isinf(epsilons), observations.values, debiased)
     return Observations(observations.times_s, values.astype(np.float32))
+
+
+def compute_label_tag(histories: Mapping[str, Observations], key: bytes) -> int:
+    """Return a 32-bit digest of `histories`. An unkeyed one would reveal each day's new labels."""
+    hasher = blake3(b"label tag", key=key)
+    for _, history in sorted(histories.items()):
+        hasher.update(encode_rows(history.times_s, history.values[:, None]))
+    return int.from_bytes(hasher.digest(4), "little")
 
 
 def decode_label_bits(labels: Values, value_range: tuple[float, float] = (0.0, 1.0)) -> LabelBits:

@@ -24,7 +24,7 @@ from joulefed.protocol.settings import ModelLayout, compute_max_noise_std
 from joulefed.protocol.tensors import STATISTIC_KINDS, TensorKind
 
 # journal/update-noise.md has the measurements behind these constants.
-DEFAULT_SIGNAL_RATIO = 1.3  # Of all batches of BUDGET_ROUND_COUNT rounds together.
+DEFAULT_SIGNAL_RATIO = 1.1  # Of all batches of BUDGET_ROUND_COUNT rounds together.
 MIN_SIGNAL_RATIO = 0.1
 FULL_DAY_COUNT = 32
 DAY_EXPONENT = 1 / 3  # Updates of n days get (n / FULL_DAY_COUNT) ** DAY_EXPONENT of that ratio.
@@ -34,7 +34,7 @@ REFILL_INTERVAL_S = 900.0  # A pause refills the budget like one round per inter
 MAX_BALANCE = 0.75  # Of the budget. The rounds refill the rest.
 REFILL_FRACTION = (1 - MAX_BALANCE) / BUDGET_ROUND_COUNT  # Of the budget, per round.
 SPENT_FRACTION = 1 / 16  # Of the balance, per batch.
-FULL_NOISE_BALANCE = 0.35  # Below it, a batch's noise and clip norm shrink in proportion to the balance.
+FULL_NOISE_BALANCE = 0.5  # Below it, a batch's noise and clip norm shrink in proportion to the balance.
 LOW_BALANCE = 0.1  # Below it they shrink no further, and the model may rest. 32 batches reach it.
 STATISTIC_FRACTION = 0.1  # Of a batch's squared signal ratio, if the model has running statistics.
 MAX_STATISTIC_NOISE_STD = 0.1  # In the statistic's unit. The coordinator allows a change of ten times that.
@@ -51,7 +51,7 @@ class WeightedDays(NamedTuple):
     """What the noise needs to know about one member of a batch."""
 
     weight: float
-    day_count: int  # The distinct days that the update was trained on, or a lower bound.
+    day_count: float  # The distinct days that the update was trained on, or a lower bound.
 
 
 class NoiseBudget(msgspec.Struct, frozen=True):
@@ -77,10 +77,15 @@ class NoiseBudget(msgspec.Struct, frozen=True):
         """Return the signal ratio of the next batch, and the budget that it leaves of `total_ratio` ** 2."""
         budget = self.refill_balance(unix_time_s, round_id)
         spent = SPENT_FRACTION * budget.balance
-        total_weight = sum(member.weight for member in members)
-        day_count = total_weight / sum(member.weight / member.day_count for member in members)
-        signal_ratio = scale_signal_ratio(total_ratio, day_count) * math.sqrt(spent)
+        signal_ratio = scale_signal_ratio(total_ratio, merge_members(members).day_count) * math.sqrt(spent)
         return signal_ratio, msgspec.structs.replace(budget, balance=budget.balance - spent)
+
+
+def merge_members(members: Collection[WeightedDays]) -> WeightedDays:
+    """Return the total weight, and the weighted harmonic mean of the day counts."""
+    total_weight = sum(member.weight for member in members)
+    day_count = total_weight / sum(member.weight / member.day_count for member in members)
+    return WeightedDays(total_weight, day_count)
 
 
 def scale_signal_ratio(total_ratio: float, day_count: float) -> float:

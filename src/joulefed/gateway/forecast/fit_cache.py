@@ -28,7 +28,7 @@ class FitCache:
         self, trainer: Trainer, model: CachedModel, evidence: Sequence[SensorEvidence]
     ) -> FittedModel:
         """A fit with an error is repeated, since the failure may be transient."""
-        digest = _compute_digest(model, evidence)
+        digest = compute_fit_digest(model, evidence)
         fitted = self._fits.pop(digest, None) or fit_model(trainer, model, evidence)
         if not (fitted.loss_errors or fitted.correction_errors):
             self._fits[digest] = fitted
@@ -36,7 +36,7 @@ class FitCache:
         return fitted
 
 
-def _compute_digest(model: CachedModel, evidence: Sequence[SensorEvidence]) -> bytes:
+def compute_fit_digest(model: CachedModel, evidence: Sequence[SensorEvidence]) -> bytes:
     arrays: list[NDArray[Any]] = [model.blocks, model.values]
     for _, readings, observations in evidence:
         arrays += (*readings, *observations)

@@ -62,12 +62,14 @@ def choose_version(
         if fitted[version].loss_errors.keys() - candidate.loss_errors.keys():
             fitted[version] = fit_model(trainer, model, evidence)
     served, reference = (fitted[model.version] for model in previous)
-    reference = _choose_better(served, reference)
+    reference = choose_better_model(served, reference)
     if newest.version > served.model.version:
         if error := _find_check_error(candidate, served, evidence):
             served = served._replace(version_error=f"it could not be checked: {error}")
-        elif _choose_better(candidate, served) is candidate or not _is_clearly_worse(candidate, reference):
-            served, reference = candidate, _choose_better(candidate, reference)
+        elif choose_better_model(candidate, served) is candidate or not _is_clearly_worse(
+            candidate, reference
+        ):
+            served, reference = candidate, choose_better_model(candidate, reference)
     return served, ForecastVersions(served.model, reference.model)
 
 
@@ -116,7 +118,7 @@ def _sum_common_losses(first: FittedModel, second: FittedModel) -> tuple[Losses,
     return _sum_losses(first, second.losses), _sum_losses(second, first.losses)
 
 
-def _choose_better(first: FittedModel, second: FittedModel) -> FittedModel:
+def choose_better_model(first: FittedModel, second: FittedModel) -> FittedModel:
     """Return `first` unless it is worse. A model that predicts fewer observations is worse."""
     first_rank, second_rank = (
         (-losses.observation_count, _combine_losses(losses)) for losses in _sum_common_losses(first, second)

@@ -16,6 +16,7 @@ from joulefed.csv_files.readings import load_readings
 from joulefed.errors import InputError, JoulefedError
 from joulefed.gateway.config import GatewayConfig, ModelConfig
 from joulefed.gateway.forecast.evidence import FittedModel, collect_evidence
+from joulefed.gateway.forecast.fine_tuning import FineTuner
 from joulefed.gateway.forecast.guard import choose_version, load_versions
 from joulefed.gateway.forecast.risk import Forecast, compute_forecast
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord, assign_slices
@@ -90,7 +91,7 @@ class Predictor:
         self._sensors = [records[sensor_id] for sensor_id in sorted(self._readings)]
 
     def adapt_to_farm(self, gateway: GatewayConfig, model: ModelConfig, may_keep_older: bool) -> None:
-        """Fit the farm's corrections. With `may_keep_older`, choose the version as its forecast does."""
+        """Fit the farm's corrections. With `may_keep_older`, choose and fine-tune as its forecast does."""
         directory = gateway.data_directory
         trainer = self._trainer
         channel_names = (trainer if model.is_default else load_isolated_trainer(gateway.model)).channel_names
@@ -123,6 +124,8 @@ class Predictor:
         if previous is None and self._selection.is_pending:
             raise JoulefedError(f"the gateway has not yet fetched version {self._selection.served_version}")
         self._fitted, _ = choose_version(trainer, evidence, previous, self._fitted.model, self._selection)
+        if may_keep_older:
+            self._fitted = FineTuner(model).fine_tune_fit(trainer, self._fitted, evidence)
 
     def compute_forecast(self) -> Forecast:
         model, corrections, _, _, correction_errors, version_error = self._fitted

@@ -11,6 +11,7 @@ from joulefed.client.versions import CachedModel
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.forecast.evidence import FittedModel, collect_evidence, fit_model
+from joulefed.gateway.forecast.fine_tuning import FineTuner
 from joulefed.gateway.forecast.fit_cache import FitCache
 from joulefed.gateway.forecast.guard import IDENTITY_FILE_NAME, choose_version, load_versions, save_versions
 from joulefed.gateway.jobs.job_labels import Farm
@@ -47,6 +48,7 @@ class ServedModel:
             self._min_version = None if is_file_copy(self._identity_path) else 0
         self._lock = asyncio.Lock()
         self._fits = FitCache()
+        self._tuner = FineTuner(self._runner.config)
         self._windows = WindowCache()
         # The inputs of `_fitted`.
         self._newest: CachedModel | None = None
@@ -107,13 +109,14 @@ class ServedModel:
             logger.error("forecast_model_not_stored", version=versions.served.version, error=str(error))
             if previous is not None:
                 cause = f"the gateway cannot write it to its disk ({error.strerror or error})"
-                return fit_model(trainer, previous.served, evidence)._replace(version_error=cause)
+                fitted = fit_model(trainer, previous.served, evidence)._replace(version_error=cause)
+                return self._tuner.fine_tune_fit(trainer, fitted, evidence)
         self._versions = versions
         if self._may_serve(versions.served) and versions.served.version != self._identity_version:
             with suppress(OSError):  # The next fit tries again.
                 renew_identity_file(self._identity_path)
                 self._identity_version = versions.served.version
-        return fitted
+        return self._tuner.fine_tune_fit(trainer, fitted, evidence)
 
     def _may_serve(self, model: CachedModel) -> bool:
         return self._min_version is not None and model.version >= self._min_version

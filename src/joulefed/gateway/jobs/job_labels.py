@@ -26,6 +26,7 @@ from joulefed.learning.labels import (
     LabelKey,
     accepts_randomized_labels,
     choose_label_policy,
+    compute_label_tag,
     randomize_labels,
 )
 from joulefed.learning.series import NO_OBSERVATIONS, Observations, Times
@@ -50,6 +51,7 @@ class Farm:
     unused_times_s: dict[str, dict[int, int]] = field(default_factory=dict)
     retirements: dict[str, list[Retirement]] = field(default_factory=dict)  # By sensor id.
     has_own_key: bool = False
+    label_tag: int = 0  # Changes with `observations`.
 
 
 class JobLabels:
@@ -134,9 +136,9 @@ class JobLabels:
             with suppress(StorageError):  # The next load repeats it.
                 store.limit_epsilons(epsilon, unlimited_ids, kind)
         is_randomized = self._configured_policy is LabelPolicy.RANDOMIZED
-        return Farm(
-            sensors, observations, key_state if is_randomized else None, unused, retirements, has_own_key
-        )
+        label_tag = compute_label_tag(observations, secret)
+        randomizing_state = key_state if is_randomized else None
+        return Farm(sensors, observations, randomizing_state, unused, retirements, has_own_key, label_tag)
 
     def record_use(self, plot_id: str, times_s: Times) -> None:
         """Fix the epsilon of these labels. Call this before anything that depends on them leaves."""

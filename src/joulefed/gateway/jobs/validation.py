@@ -6,7 +6,6 @@ farm that adds noise to its batches sends them through `score_noise`.
 """
 
 import math
-import zlib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
@@ -25,7 +24,7 @@ from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
 from joulefed.learning.blocks import Floats, Values
 from joulefed.learning.held_out import compute_validation_losses
 from joulefed.learning.metrics import compute_metric_means, get_metric_ranges, round_metric
-from joulefed.learning.series import Observations, encode_rows
+from joulefed.learning.series import Observations
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.training import MAX_VALIDATION_LOSS, Validation, VersionLoss
 
@@ -85,7 +84,7 @@ class Validator:
     def _score_models(
         self, farm: Farm, histories: Mapping[str, Observations], models: Sequence[CachedModel]
     ) -> Validation:
-        label_tag = compute_label_tag(farm.observations)
+        label_tag = farm.label_tag
         covered_ids: set[LabelId] = set()
         label_parts: list[Values] = [np.empty(0, np.float32)]
         prediction_parts: list[Floats] = [np.empty((len(models), 0))]
@@ -143,10 +142,3 @@ class Validator:
 
 def round_loss(loss: float) -> float:
     return float(f"{min(max(loss, -MAX_VALIDATION_LOSS), MAX_VALIDATION_LOSS):.5g}")
-
-
-def compute_label_tag(observations: Mapping[str, Observations]) -> int:
-    tag = 0
-    for _, history in sorted(observations.items()):
-        tag = zlib.crc32(encode_rows(history.times_s, history.values[:, None]), tag)
-    return tag
