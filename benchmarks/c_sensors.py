@@ -10,7 +10,6 @@ import statistics
 import sys
 import tempfile
 from collections import Counter, defaultdict
-from contextlib import suppress
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
@@ -45,15 +44,29 @@ async def wait_for_round(fleet, round_id):
         await asyncio.sleep(0.5)
 
 
+async def wait_for_busiest_gateway(fleet, farm_id):
+    """Return the id of the farm's gateway with the most running jobs, and their count, once it has one.
+
+    The planner chooses each job's gateway, and can give all jobs of a small farm to the same one.
+    """
+    job_counts = Counter()
+
+    def has_running_job():
+        for gateway_id in fleet.gateway_ids:
+            job_counts[gateway_id] = fleet.count_running_jobs(farm_id, gateway_id)
+        return job_counts.total() > 0
+
+    await fleet.wait_until(has_running_job)
+    return job_counts.most_common(1)[0]
+
+
 async def restart_gateways(fleet, time_scale):
     for farm_id, round_id in zip(FARM_IDS, RESTART_ROUND_IDS, strict=True):
         await wait_for_round(fleet, round_id)
         await asyncio.sleep(RESTART_AFTER_S / time_scale)
-        with suppress(TimeoutError):  # The line below then reports 0 jobs.
-            await fleet.wait_until(lambda farm_id=farm_id: fleet.count_running_jobs(farm_id, "g1"))
-        job_count = fleet.count_running_jobs(farm_id, "g1")
-        fleet.gateways[farm_id, "g1"].restart()
-        print(f"Round {round_id}: killed gateway g1 of {farm_id} during {job_count} jobs", flush=True)
+        gateway_id, job_count = await wait_for_busiest_gateway(fleet, farm_id)
+        fleet.gateways[farm_id, gateway_id].restart()
+        print(f"Round {round_id}: killed gateway {gateway_id} of {farm_id} in {job_count} jobs", flush=True)
 
 
 def print_jobs(fleet, specifications):
@@ -80,6 +93,7 @@ def print_jobs(fleet, specifications):
 def print_instructions(boards):
     """A count covers the library's work since its previous event, and a local job's includes its training."""
     counts = defaultdict(list)
+    training_size = None  # A round can close before a board's job, in each round of a short run.
     for board in boards:
         instruction_count = 0
         for name, fields in board.read_events():
@@ -98,7 +112,8 @@ def print_instructions(boards):
         for name, values in counts.items()
     ]
     print_table(("instructions", "count", "least", "median", "most"), rows)
-    print(f"The last training had {training_size}. The calibration loop has 1000000 instructions.")
+    print(f"The last training had {training_size}." if training_size else "No board has trained.")
+    print("The calibration loop has 1000000 instructions.")
 
 
 async def run_fleet(directory, arguments):

@@ -107,7 +107,7 @@ class CFleet:
         self.links = {}
         self._directory = directory
         self._specifications = specifications
-        self._gateway_ids = [f"g{number}" for number in range(1, gateway_count + 1)]
+        self.gateway_ids = [f"g{number}" for number in range(1, gateway_count + 1)]
         self._raw_bytes = raw_bytes
         self._time_scale = time_scale
         self._stack = ExitStack()
@@ -126,7 +126,7 @@ class CFleet:
             stack.enter_context(self._cluster).start()
             self._write_farm_files()
             for farm_id in {item.farm_id for item in self._specifications}:
-                for gateway_id in self._gateway_ids:
+                for gateway_id in self.gateway_ids:
                     self._start_gateway(stack, farm_id, gateway_id)
             self.operator = OperatorClient(self._cluster.client_config)
             await self.operator.wait_until_ready()
@@ -154,7 +154,7 @@ class CFleet:
             for item in self._specifications
             if item.farm_id == farm_id
             for name, fields in self.sensors[item.sensor_id].read_events()
-            if fields.get("gateway") == self._gateway_ids.index(gateway_id)
+            if fields.get("gateway") == self.gateway_ids.index(gateway_id)
         )
         return counts["job_started"] - counts["job_ended"]
 
@@ -209,7 +209,7 @@ class CFleet:
     def _start_sensor(self, stack, item):
         path = self._directory / "sensors" / item.farm_id / f"{item.sensor_id}.toml"
         secret = load_config(path, FileSensorConfig).secret
-        ports = {gateway_id: self.links[item.farm_id, gateway_id].port for gateway_id in self._gateway_ids}
+        ports = {gateway_id: self.links[item.farm_id, gateway_id].port for gateway_id in self.gateway_ids}
         options = MODE_OPTIONS[item.mode] | {"raw_bytes": self._raw_bytes, "time_scale": self._time_scale}
         sensor = create_c_sensor(
             self._directory, COMMANDS[item.target], item.sensor_id, secret, ports, **options
