@@ -16,6 +16,7 @@ from joulefed.gateway.forecast.evidence import fit_model
 from joulefed.gateway.forecast.guard import load_versions
 from joulefed.gateway.store.model_cache import CachedModel
 from joulefed.protocol.operator import RoundSummary
+from joulefed.protocol.quality import Quality
 from joulefed.protocol.settings import RoundSettings
 from quality.farm_processes import import_observations, start_gateway, wait_for_rounds
 from quality.plots import BLOCKS, SCOUTED_DAYS, TRAINER, PlotFleet, invert_labels, list_evidence
@@ -37,6 +38,7 @@ class Experiment:
     ) -> None:
         self._operator = operator
         self._round_count = options.rounds
+        self._max_bad_day_count = options.bad_days
         self._bad_farm_count = int(BAD_FARM_FRACTION * options.farms)
         self._fleet = PlotFleet(options.farms, PLOTS_PER_FARM, options.seed)
         self._honest = self._fleet.generate_examples(SCOUTED_DAYS)
@@ -55,7 +57,7 @@ class Experiment:
         for _ in range(self._round_count):
             self._import_days(1)
             rounds += await wait_for_rounds(self._operator, 4)
-        quality = rounds[-4].quality
+        quality = await self._fetch_quality()
         return {
             "published_round_count": sum(summary.publish_delay_s is not None for summary in rounds),
             "named_honest_farms": list_named_farms(rounds),
@@ -66,12 +68,14 @@ class Experiment:
         """Invert one farm's new labels until it is named, then all of them; then quarantine and roll back."""
         version, loss_before = await self._measure_shared_loss()
         named, observation_count = [], 0
-        while "farm0" not in named and self._day_count < len(SCOUTED_DAYS):
+        end_day_count = min(self._day_count + self._max_bad_day_count, len(SCOUTED_DAYS))
+        while "farm0" not in named and self._day_count < end_day_count:
             self._import_days(1, bad_farm_count=1)
             observation_count += PLOTS_PER_FARM
             named = list_named_farms(await wait_for_rounds(self._operator, 3))
         import_observations(self._gateways[0], self._inverted, slice(self._day_count))
-        last_round = (await wait_for_rounds(self._operator, 2 * self._round_count // 3))[0]
+        await wait_for_rounds(self._operator, 2 * self._round_count // 3)
+        quality = await self._fetch_quality()
         _, loss_during = await self._measure_shared_loss()
         await self._operator.quarantine_farm("farm0")
         await self._operator.pause()  # These rounds leave no idle time for a rollback.
@@ -81,9 +85,7 @@ class Experiment:
         return {
             "named_farms": named,
             "observations_until_named": observation_count,
-            "outliers_with_inverted_history": [
-                (item.farm_id, item.cause) for item in last_round.quality.outliers
-            ],
+            "outliers_with_inverted_history": [(item.farm_id, item.cause) for item in quality.outliers],
             "held_out_loss_before_during_after": [
                 loss_before,
                 loss_during,
@@ -110,10 +112,17 @@ class Experiment:
         for farm, config in enumerate(self._gateways):
             import_observations(config, self._inverted if farm < bad_farm_count else self._honest, rows)
 
+    async def _fetch_quality(self) -> Quality:
+        """Return the quality of the last round. A new leader's first round has none, so wait for the next."""
+        (summary,) = await self._operator.list_rounds(1)
+        while summary.quality is None:
+            (summary,) = await wait_for_rounds(self._operator, 1)
+        return summary.quality
+
     async def _measure_shared_loss(self) -> tuple[int, float]:
         """Return the newest version, and the mean held-out loss of the last 8, each from other sensors."""
         newest, losses = (await self._operator.fetch_model())[0], []
-        for version in range(newest - 7, newest + 1):
+        for version in range(max(newest - 7, 0), newest + 1):
             model = CachedModel(version, BLOCKS, (await self._operator.fetch_model(version))[1][:1])
             losses.append(self._fleet.compute_shared_loss(model, self._fleet.plots))
         return newest, float(np.mean(losses))
@@ -167,7 +176,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=11)
     parser.add_argument("--farms", type=int, default=20)
-    parser.add_argument("--rounds", type=int, default=24, help="of a phase; at least 8")
+    parser.add_argument("--rounds", type=int, default=24, help="of a phase; at least 2")
+    parser.add_argument(
+        "--bad-days", type=int, default=len(SCOUTED_DAYS), help="the most days to wait for a farm's naming"
+    )
     parser.add_argument("--period-s", type=float, default=1.0, help="raise it on a machine with few cores")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:

@@ -154,7 +154,7 @@ async def measure_phases(operator, gateway, fleet, round_count):
                 break
         figures = {"cpu_s": round(measure_cpu_time([gateway]) - started_cpu_s, 2)}
         if round_id:
-            summary = next(item for item in await operator.list_rounds(2) if item.round_id == round_id)
+            (summary,) = await operator.list_rounds(1, before_round_id=round_id + 1)
             figures |= {name: getattr(summary, name) for name in SUMMARY_FIELDS}
         else:
             await operator.resume()

@@ -18,6 +18,7 @@ from joulefed.storage.refs import BlobKind, BlobRef
 from load.command_line import parse_count, parse_duration, run_benchmark
 from load.farms import scale_reference_fleet
 from load.fleet import connect_fleet
+from load.history import shorten_jobs
 from load.testbed import connect_testbed
 from member_changes import RetryingGateway, Step, measure_step
 from tests.support.machines import Machines
@@ -58,7 +59,9 @@ def list_steps(machines: Machines) -> dict[str, Step]:
 
 
 async def measure_changes(options: argparse.Namespace) -> dict:
-    scenario = scale_reference_fleet(options.sensors, options.seed, "hulda_field")
+    scenario = scale_reference_fleet(options.sensors, options.seed, "hulda_field", options.wake_window)
+    if options.short_jobs:
+        scenario = shorten_jobs(scenario)
     no_change = partial(asyncio.sleep, 0)
     async with AsyncExitStack() as stack:
         directory = options.data_dir or Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -87,6 +90,8 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=parse_count, default=1)
     parser.add_argument("--padding-mb", type=parse_count, default=300, help="of earlier log, on each replica")
     parser.add_argument("--steps", type=parse_count, help="take only the first steps; default: all")
+    parser.add_argument("--wake-window", type=parse_duration, help="seconds; default: the scenario's")
+    parser.add_argument("--short-jobs", action="store_true", help="offloads take no time")
     parser.add_argument("--lead", type=parse_duration, default=32.0, help="seconds before each opening")
     parser.add_argument("--step-after", type=parse_duration, default=5.0, help="seconds after the opening")
     parser.add_argument("--data-dir", type=Path, help="keep data and logs here; default: a temporary one")

@@ -165,12 +165,15 @@ async def measure_metadata(options: argparse.Namespace) -> dict:
         processes = [psutil.Process(), *psutil.Process().children()]
         latencies_s.clear()
         start_cpu_s = measure_cpu_times(processes)
-        await asyncio.sleep(options.duration)
-        core_counts = (measure_cpu_times(processes) - start_cpu_s) * options.slowdown / options.duration
+        started_at_s = time.monotonic()
+        while not latencies_s:  # On a busy machine, no swap may end within a short duration.
+            await asyncio.sleep(options.duration)
+        duration_s = time.monotonic() - started_at_s
+        core_counts = (measure_cpu_times(processes) - start_cpu_s) * options.slowdown / duration_s
         median_s, p99_s = np.quantile(latencies_s, [0.5, 0.99], method="lower")
         return {
             "worker_process_count": process_count,
-            "swaps_per_s": len(latencies_s) * options.slowdown / options.duration,
+            "swaps_per_s": len(latencies_s) * options.slowdown / duration_s,
             "failed_swap_count": latencies_s.count(np.inf),
             "swap_median_s": float(median_s),
             "swap_p99_s": float(p99_s),

@@ -24,6 +24,7 @@ from load.command_line import parse_count, parse_duration, report_progress, run_
 from load.farm_round import StormGateway
 from load.farms import scale_reference_fleet
 from load.fleet import connect_fleet
+from load.history import shorten_jobs
 from load.storm import PhaseDurations, measure_round
 from load.testbed import Testbed, connect_testbed
 from tests.support.machines import Machines
@@ -112,7 +113,9 @@ async def measure_step(testbed: Testbed, name: str, step: Step, options: argpars
 
 
 async def measure_changes(options: argparse.Namespace) -> dict:
-    scenario = scale_reference_fleet(options.sensors, options.seed, "hulda_field")
+    scenario = scale_reference_fleet(options.sensors, options.seed, "hulda_field", options.wake_window)
+    if options.short_jobs:
+        scenario = shorten_jobs(scenario)
     async with AsyncExitStack() as stack:
         directory = options.data_dir or Path(stack.enter_context(tempfile.TemporaryDirectory()))
         machines = Machines(directory, stack)
@@ -157,6 +160,8 @@ if __name__ == "__main__":
     parser.add_argument("--sensors", type=parse_count, default=40_000)
     parser.add_argument("--seed", type=parse_count, default=1)
     parser.add_argument("--steps", type=parse_count, help="take only the first steps; default: all")
+    parser.add_argument("--wake-window", type=parse_duration, help="seconds; default: the scenario's")
+    parser.add_argument("--short-jobs", action="store_true", help="offloads take no time")
     parser.add_argument("--lead", type=parse_duration, default=32.0, help="seconds before each opening")
     parser.add_argument("--step-after", type=parse_duration, default=25.0, help="seconds after the opening")
     parser.add_argument("--data-dir", type=Path, help="keep data and logs here; default: a temporary one")

@@ -36,6 +36,7 @@ from load.dense_gateway import SharingGateway
 from load.farm_round import StormGateway
 from load.farms import scale_reference_fleet
 from load.fleet import connect_fleet
+from load.history import shorten_jobs
 from load.scenario_rounds import prepare_model
 from load.storm import PhaseDurations, measure_round
 from load.testbed import Testbed, add_testbed_options, start_testbed
@@ -128,7 +129,9 @@ async def measure_period(
 
 
 async def measure_generated_fleet(options: argparse.Namespace) -> dict:
-    scenario = scale_reference_fleet(options.sensors, options.seed)
+    scenario = scale_reference_fleet(options.sensors, options.seed, wake_window_s=options.wake_window)
+    if options.short_jobs:
+        scenario = shorten_jobs(scenario)
     gateway_type = StormGateway
     if options.dense_parameters:
         gateway_type = SharingGateway
@@ -144,7 +147,7 @@ async def measure_generated_fleet(options: argparse.Namespace) -> dict:
         testbed = await stack.enter_async_context(start_testbed(options, settings, model, partition_count))
         await connect_fleet(testbed, scenario, gateway_type)
         run_round = partial(
-            measure_round, testbed, gateway_type, durations=PhaseDurations(settle_s=CHECKPOINT_SETTLE_S)
+            measure_round, testbed, gateway_type, durations=PhaseDurations(settle_s=options.settle)
         )
         read_counters = partial(sample_generators, testbed)
         return await measure_period(
@@ -236,6 +239,11 @@ if __name__ == "__main__":
     parser.add_argument("--mqtt", action="store_true", help="the daemons have MQTT sensors, not CoAP ones")
     parser.add_argument("--rounds", type=parse_count, default=CHECKPOINT_ROUND_COUNT + 1)
     parser.add_argument("--idle", type=parse_duration, default=IDLE_S, help="seconds, within the period")
+    parser.add_argument("--wake-window", type=parse_duration, help="seconds; default: the scenario's")
+    parser.add_argument("--short-jobs", action="store_true", help="offloads take no time")
+    parser.add_argument(
+        "--settle", type=parse_duration, default=CHECKPOINT_SETTLE_S, help="seconds after a generated round"
+    )
     parser.add_argument("--seed", type=parse_count, default=1)
     add_testbed_options(parser)
     run_benchmark(parser, measure_running_costs)

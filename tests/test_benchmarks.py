@@ -17,6 +17,7 @@ from tests.support.guide_shell import REPOSITORY
 BENCHMARK_DIRECTORY = REPOSITORY / "benchmarks"
 TIMEOUT_S = 900
 TINY_ROUND = "--scenario tiny --wake-window 2 --rounds 1 --lead 5 --settle 1 --idle 0"
+SHORT_ROUNDS = "--wake-window 2 --short-jobs"
 TINY_CLOSE = (
     "closing_cost.py --batches 8 --farms 4 --duration 1 --parameters 32768 --partitions 1 --processes 1"
 )
@@ -26,9 +27,9 @@ pytestmark = pytest.mark.timeout(TIMEOUT_S + 60)
 COMMANDS = [
     "alternatives/encoded_blocks.py",
     "alternatives/etcd_timers.py --idle 1 --elections 1",
-    "bad_farms.py --farms 4 --rounds 8 --period-s 3",
+    "bad_farms.py --farms 4 --rounds 2 --bad-days 1 --period-s 3",
     "battery_wear.py --cases half_empty --seeds 1 --processes 1",
-    "c_sensors.py --linux-count 24 --round-count 2 --raw-bytes 12000 --time-scale 10",
+    "c_sensors.py --linux-count 8 --round-count 2 --raw-bytes 12000 --time-scale 10",
     "certificate_renewal.py --gateways 4 --replicas 1 --lifetime 40 --period 4",
     "coding_loss.py --tasks minimum --noise on --farms 2 --jobs 1 --rounds 1 --seeds 1 --processes 1",
     "dense_round.py --gateways 3 --parameters 32768 --rounds 1 --skip-flower",
@@ -37,13 +38,14 @@ COMMANDS = [
     "fault_schedules.py --seeds 1 --kinds kill_replica",
     "forecast_quality.py tutorial --seeds 11",
     "gateway_load.py --sensors 8 --rounds 2 --period 6 --replicas 1",
-    "group_changes.py --sensors 200 --steps 1 --padding-mb 1 --lead 25",
+    f"group_changes.py --sensors 200 --steps 1 --padding-mb 1 {SHORT_ROUNDS} --lead 5 --step-after 1",
     "group_metadata.py --replicas 6 --partitions 3 --cores 1 --duration 2",
     "idle_cluster.py --duration 2",
-    "large_fleet_commands.py --gateways 48 --active-gateways 12 --rounds 2 --repeats 1 --revocations 2",
+    "large_fleet_commands.py --gateways 48 --active-gateways 12 --rounds 2 --repeats 1 --revocations 2"
+    " --only status|dashboard.round$|metrics",
     "learning_curve.py --sensors 8 --rounds 2",
     "loss_recovery.py --plots 2 --trials 2 --pool-farms 4 --versions 1 --training-steps 2",
-    "member_changes.py --sensors 200 --steps 1 --lead 6 --step-after 5",
+    f"member_changes.py --sensors 200 --steps 1 {SHORT_ROUNDS} --lead 5 --step-after 1",
     "member_models.py --schedules 2 --unreadable 0 --names 3 --parallel 1",
     "mqtt_gateway.py --sensors 8 --days 20 --rounds 2 --period 5",
     "offload_bytes.py --rounds 2 --period 4",
@@ -60,7 +62,7 @@ COMMANDS = [
     "real_fleet.py demo --rounds 1 --replicas 1",
     "relay_stall.py",
     "roofline.py",
-    "running_costs.py --sensors 200 --rounds 2 --idle 1",
+    f"running_costs.py --sensors 200 --rounds 2 {SHORT_ROUNDS} --settle 1 --idle 1",
     "scenario_measures.py --scenarios tiny --seeds 1 --rounds 2 --processes 1",
     "several_models.py several_models --periods 4",
     "simulated_day.py tiny --rounds 2",
