@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import ssl
 from dataclasses import dataclass, field
 from functools import partial
@@ -76,7 +77,8 @@ async def test_stale_read_after_a_pause_is_repeated(members, store):
 
 
 @pytest.mark.parametrize("own_values", [[b"first"], [b"first", b"other"], [b"first", b"second", b"third"]])
-async def test_member_that_has_diverged_confirms_no_read_and_no_swap(members, store, own_values):
+async def test_member_that_has_diverged_confirms_no_read_and_no_swap(members, store, monkeypatch, own_values):
+    monkeypatch.setattr(etcd_store, "PREFERRED_MEMBER_TIMEOUT_S", math.inf)  # Both go to that member.
     members[0].values = own_values
     for member in members[1:]:
         member.values.append(b"second")

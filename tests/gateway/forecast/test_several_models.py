@@ -250,12 +250,17 @@ def test_topic_levels_are_distinct_and_have_only_the_characters_of_discovery():
 
 
 @contextmanager
-def record_messages(port):
+def record_messages(port, is_retained_only=False):
     """Yield the newest payload by topic."""
     messages = {}
     subscriptions = queue.Queue()
     client = Client(CallbackAPIVersion.VERSION2)
-    client.on_message = lambda _client, _user, message: messages.update({message.topic: message.payload})
+
+    def record_message(_client, _user, message):
+        if message.retain or not is_retained_only:
+            messages[message.topic] = message.payload
+
+    client.on_message = record_message
     client.on_subscribe = lambda *_: subscriptions.put(None)
     client.connect(HOST, port)
     client.subscribe("#")
@@ -281,6 +286,7 @@ async def test_broker_gets_discovery_and_states_and_loses_a_former_plot(gateway,
                 await wait_until(lambda: not messages.get(f"{prefix}/frost__former/config"))
         assert (entity["name"], entity["unit_of_measurement"]) == ("plot frost risk", "%")
         assert json.loads(messages[entity["state_topic"]])["risk"] == 0.25
-        with record_messages(port) as retained:
+        # The broker may still be forwarding the gateway's last states.
+        with record_messages(port, is_retained_only=True) as retained:
             await wait_until(lambda: len(retained) >= 2)
         assert retained.keys() == {f"{prefix}/{kind}__plot/config" for kind in ("default", "frost")}
