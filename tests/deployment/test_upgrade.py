@@ -117,6 +117,17 @@ async def wait_for_sit_out(guide, operator, log_path):
     assert (await operator.get_status(include_replicas=False)).model_version == version
 
 
+def check_old_backup_command_is_refused(guide):
+    """It would replace a valid manifest with one that lacks the added models."""
+    line = f"joulefed cluster backup backup-before-upgrade --config {OPERATOR_CONFIG}"
+    manifest_path = guide.get_home(WORKSTATION) / "backup-before-upgrade/manifest"
+    manifest = manifest_path.read_bytes()
+    guide.source_directories[WORKSTATION] = guide.source_directories[GATEWAY]
+    guide.run_line(WORKSTATION, line, expected_exit_code=1)
+    del guide.source_directories[WORKSTATION]
+    assert manifest_path.read_bytes() == manifest
+
+
 @pytest.mark.timeout(600)
 async def test_gateway_of_0_4_0_and_sensors_of_0_1_0_train_on_the_upgraded_cluster(tmp_path):
     async with deploy_release("0.4.0", tmp_path) as (guide, operator):
@@ -129,6 +140,7 @@ async def test_gateway_of_0_4_0_and_sensors_of_0_1_0_train_on_the_upgraded_clust
             operator
         )  # This gateway cannot run it, which must not delay the default.
         assert (await operator.list_rounds(1, name="frost"))[0].assigned_count == 0
+        check_old_backup_command_is_refused(guide)
         await operator.retire_model("frost")
 
         await operator.quarantine_farm("hillside")

@@ -361,6 +361,7 @@ class Head(Stored, frozen=True, kw_only=True):
 class View(Stored, frozen=True, kw_only=True):
     """Every metadata value at one instant."""
 
+    format_version: int = 2  # An earlier release would back up, or restore, only the model `default`.
     revisions: dict[str, int]
     round: RoundEntry
     control: Control
