@@ -82,5 +82,4 @@ Three limits were known, and testing them with two partitions showed two more. T
 ## Open
 
 - Priority is applied within a round only.
-- [Scarce slots can go to the wrong model](bug-scarce-slots-go-to-the-wrong-model.md).
 - A gateway sends further batches for the jobs that end after a third of the deadline.

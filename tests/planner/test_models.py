@@ -5,7 +5,14 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.planner.ledger.guard import BudgetViolationError, check_plan
-from joulefed.planner.models import find_pursued_models, is_round_complete, order_models
+from joulefed.planner.models import (
+    MAX_SLOT_GROUP_COUNT,
+    bound_forecasts,
+    count_model_slots,
+    find_pursued_models,
+    is_round_complete,
+    order_models,
+)
 from joulefed.planner.quorum import choose_quorums
 from joulefed.planner.types import ModelForecast, ModelQuota, PartitionForecast, Plan, RoundSpec
 from joulefed.protocol.outcomes import Mode, PolicyName
@@ -128,22 +135,66 @@ def test_trials_share_one_farm_of_a_partitioned_fleet(quorum, min_version_count)
     assert sum(trial_counts) >= min_version_count
 
 
-@pytest.mark.parametrize(
-    "partition_count",
-    [
-        0,
-        pytest.param(
-            2,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-scarce-slots-go-to-the-wrong-model.md"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("partition_count", [0, 2])
 def test_two_of_three_trials_publish_on_a_farm_that_can_supply_only_two(partition_count):
     world = build_trial_world(*["quorum = 25, farm_fraction = 0.45"] * 3)
     planner = PartitionedPlanner(partition_count) if partition_count else None
-    assert sum(count_versions(run_rounds(world, None, 6, planner)[0])[1:]) >= 10
+    measures, jobs = run_rounds(world, None, 4, planner)
+    assert sum(count_versions(measures)[1:]) == 8
+    assert not ((jobs["gateway"] == 0) & (jobs["mode"] == Mode.OFFLOAD) & (jobs["model"] == 0)).any()
+
+
+def test_default_model_leaves_the_sensors_that_added_models_need_if_it_has_others():
+    fleet = """
+    seed = 5
+    fleet = {farm_count = 7, sensor_count = 400, absence_probability = 0.05}
+    round = {quorum = 100, deadline_s = 450, period_s = 500}
+    gateway = {capacity = 20, job_cpu_s = 2.0}
+    link = {fading_sigma = 0.35, min_bps = 4e5, max_bps = 2e6}
+    [sensor]
+    harvest_j = [0.2, 1.2]
+    initial_charge = [0.17, 0.5]
+    storage_j = 12
+    idle_j = 0.05
+    train_j = [1.0, 2.5]
+    train_power_w = [0.07, 0.12]
+    drain_probability = 0.05
+    """
+    tables = [
+        f"quorum = {quorum}, priority = {priority}, farm_fraction = {fraction}, parameter_count = 1024"
+        for quorum, priority, fraction in ((20, 0, 0.7), (10, -1, 0.45), (20, -1, 0.7))
+    ]
+    measures, _ = run_rounds(build_world(fleet, add_models(*tables)), None, 3, PartitionedPlanner(2))
+    assert count_versions(measures) == [3] * 4
+
+
+def test_spare_offers_do_not_take_the_slots_of_a_quorum():
+    fleet = """
+    seed = 62
+    fleet = {farm_sizes = [26, 26, 26, 26, 26], absence_probability = 0.0}
+    round.quorum = 56
+    gateway.capacity = 20
+    link.fading_sigma = 0.0
+    [sensor]
+    dropout_probability = 0
+    harvest_j = 10
+    initial_charge = 0.9
+    train_j = 100
+    slice_bytes = 2000000
+    """
+    world = build_world(fleet, add_models(*["quorum = 13"] * 3))
+    assert count_versions(run_rounds(world, None, 4, PartitionedPlanner(2))[0]) == [4] * 4
+
+
+def test_partition_without_a_forecast_supplies_at_most_the_slots_of_each_models_gateways():
+    model_bits = np.array([1, 1, 3, *range(16, 16 * 12, 16)])
+    slot_counts = count_model_slots(model_bits, np.array([60, 60, 20, *[1] * 11]))
+    assert len(slot_counts) == MAX_SLOT_GROUP_COUNT
+    models = [ModelQuota(model_id, 5) for model_id in (0, 1, 2, 7)]
+    bounds = bound_forecasts(models, PartitionForecast(model_slot_counts=slot_counts))
+    assert [bound.possible_count for bound in bounds] == [np.inf, 20, 0, 6]  # Four have model 7.
+    assert [bound.joint_offload_count for bound in bounds] == [0, 20, 20, 26]
+    assert bound_forecasts(models, PartitionForecast())[1].possible_count == np.inf
 
 
 def test_third_model_that_needs_the_same_farm_is_not_pursued_beside_one_that_has_the_whole_fleet():

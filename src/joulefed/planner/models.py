@@ -9,7 +9,9 @@ import math
 from collections.abc import Sequence
 from itertools import zip_longest
 
-from joulefed.planner.types import ModelForecast, ModelQuota, PartitionForecast
+import numpy as np
+
+from joulefed.planner.types import Indexes, ModelForecast, ModelQuota, PartitionForecast
 
 MARGIN_SIGMA_COUNT = 2.5
 PREDICTION_ERROR = (
@@ -17,6 +19,7 @@ PREDICTION_ERROR = (
 )
 # A model's jobs fail if they succeed at less than this fraction of the best model's rate.
 MIN_RELATIVE_SUCCESS_RATE = 0.25
+MAX_SLOT_GROUP_COUNT = 8  # A forecast is stored in etcd, so it must not grow with the trials' combinations.
 
 
 def order_models(models: Sequence[ModelQuota], round_id: int) -> list[ModelQuota]:
@@ -45,19 +48,54 @@ def sum_forecasts(parts: Sequence[ModelForecast]) -> ModelForecast:
         capped_count=sum(part.capped_count for part in parts),
         pair_counts=tuple(map(sum, zip_longest(*(part.pair_counts for part in parts), fillvalue=math.inf))),
         success_rate=weighted_rate / sum(weights),
+        known_count=sum(part.known_count for part in parts),
     )
 
 
 def collect_forecasts(
-    round_id: int, model_count: int, forecasts: Sequence[PartitionForecast]
+    round_id: int, models: Sequence[ModelQuota], forecasts: Sequence[PartitionForecast]
 ) -> list[Sequence[ModelForecast]]:
-    """Return each partition's forecasts of the models. One that has yet to send them may supply any count."""
+    """Return each partition's forecasts of the ordered `models`, or bounds if it has yet to send them."""
     return [
         forecast.models
         if forecast.round_id == round_id and forecast.models
-        else [ModelForecast()] * model_count
+        else bound_forecasts(models, forecast)
         for forecast in forecasts
         if forecast.farm_count
+    ]
+
+
+def count_model_slots(model_bits: Indexes, capacities: Indexes) -> tuple[tuple[int, int], ...]:
+    """Return `PartitionForecast.model_slot_counts` for the gateways' `model_bits` and `capacities`."""
+    counts = np.bincount(model_bits, capacities + 1e-9)
+    patterns = np.flatnonzero(counts)
+    patterns = patterns[(-counts[patterns]).argsort(kind="stable")]
+    # The smallest groups are merged, and then count for every model that one of them runs.
+    groups = [*patterns[: MAX_SLOT_GROUP_COUNT - 1, None], patterns[MAX_SLOT_GROUP_COUNT - 1 :]]
+    return tuple((int(np.bitwise_or.reduce(bits)), int(counts[bits].sum())) for bits in groups if len(bits))
+
+
+def bound_forecasts(models: Sequence[ModelQuota], forecast: PartitionForecast) -> list[ModelForecast]:
+    """Return the most that a partition can supply which has yet to count the round's ordered `models`."""
+
+    def count_slots(*members: ModelQuota) -> int:
+        member_bits = sum(model.bit for model in members)
+        return sum(count for bits, count in forecast.model_slot_counts if bits & member_bits)
+
+    def count_jobs(*members: ModelQuota) -> float:
+        is_bounded = forecast.model_slot_counts and not any(model.is_local for model in members)
+        return count_slots(*members) if is_bounded else math.inf
+
+    return [
+        ModelForecast(
+            possible_count=count_jobs(model),
+            joint_count=count_jobs(*models[: position + 1]),
+            joint_offload_count=count_jobs(*(item for item in models[: position + 1] if not item.is_local)),
+            capped_count=count_jobs(model),
+            pair_counts=tuple(count_jobs(model, other) for other in models[:position]),
+            known_count=count_slots(model),
+        )
+        for position, model in enumerate(models)
     ]
 
 
@@ -152,7 +190,7 @@ def is_round_complete(
     if not lacking:
         return True
     ordered = order_models(models, round_id)
-    partitions = collect_forecasts(round_id, len(models), forecasts)
+    partitions = collect_forecasts(round_id, ordered, forecasts)
     totals = [sum_forecasts(parts) for parts in zip(*partitions, strict=True)]
     if not totals:
         return False

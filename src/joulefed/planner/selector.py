@@ -20,6 +20,7 @@ from joulefed.planner.estimates.round_state import RoundState
 from joulefed.planner.ledger.ledger import Ledger, find_mqtt_reports
 from joulefed.planner.ledger.repeats import find_conflicting_offers, repeat_jobs
 from joulefed.planner.ledger.tables import JobPhase
+from joulefed.planner.models import count_model_slots
 from joulefed.planner.next_quorum import add_returning_sensors, forecast_next_round
 from joulefed.planner.policies import quotas
 from joulefed.planner.selection import job_models
@@ -145,11 +146,16 @@ class Selector:
         return called
 
     def get_partition_forecast(self, now_s: float) -> PartitionForecast:
-        gateway_count, job_count = count_supply(self.ledger)
+        ledger = self.ledger
+        gateway_count, job_count = count_supply(ledger)
+        slot_counts: tuple[tuple[int, int], ...] = ()
+        if len(ledger.model_job_cpu_s):  # The cluster has added models.
+            slot_counts = count_model_slots(ledger.get_model_bits(), ledger.gateways.capacity)
         return replace(
             self._forecast_round(now_s),
             rotating_gateway_count=gateway_count,
             supply_count=job_count * self._history.statistics.able_fraction,
+            model_slot_counts=slot_counts,
         )
 
     def _forecast_round(self, now_s: float) -> PartitionForecast:

@@ -200,6 +200,7 @@ class ModelForecast(msgspec.Struct, frozen=True, array_like=True):
     farm_count: int = 0  # Those that can train it.
     capped_count: float = math.inf  # The part of `possible_count` within the farms' limit.
     pair_counts: tuple[float, ...] = ()  # Further jobs of this model together with each one before it.
+    known_count: float = 0.0  # Like `possible_count`, but a finite estimate while sensors are unknown.
 
 
 class PartitionForecast(msgspec.Struct, frozen=True, array_like=True):
@@ -230,3 +231,5 @@ class PartitionForecast(msgspec.Struct, frozen=True, array_like=True):
     supply_count: float = 0.0
     wake_window_s: float = 0.0  # From the opening to the usual end of the check-ins.
     models: tuple[ModelForecast, ...] = ()  # In a round with several, as `order_models` orders them.
+    # In a cluster with several models: pairs of model bits, and the slots of the gateways that run those.
+    model_slot_counts: tuple[tuple[int, int], ...] = ()

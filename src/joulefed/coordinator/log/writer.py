@@ -220,6 +220,7 @@ class LogWriter:
     ) -> None:
         partition = split or self.partition
         floors = floors or self._tracker.view.heads[partition.index].get_floors()
+        partition.planner.update_gateway_models(partition.registry, self._tracker.view.control)
         head = Head(
             owner=self._config.name,
             position=position,

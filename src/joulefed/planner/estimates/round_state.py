@@ -1,5 +1,7 @@
 """The ledger's open round, with the owner's estimates for it."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from joulefed.planner.arrays import hash_to_unit_interval
@@ -39,6 +41,15 @@ class RoundSensors(Table):
 
 class RoundFarms(Table):
     model: Indexes = add_column("i1", NO_MODEL)  # The one that all of its jobs are allocated to.
+
+
+class Reservation(NamedTuple):
+    """What the models in `barred_bits` must leave to another; see selection/reservations.py."""
+
+    model_bit: int
+    barred_bits: int
+    slot_farms: Indexes  # All of their slots.
+    sensor_farms: Indexes  # Their sensors that can offload for the model.
 
 
 class RoundState:
@@ -147,7 +158,21 @@ class RoundState:
         """Set what the gateways can take in a round without jobs."""
         table = self.ledger.gateways
         self.served_bits = self.due_bits  # The models that get further jobs.
+        self.reservations: list[Reservation] = []
         self.set_availability(table.contact_at_s >= self.history.gateways.failed_at_s, table.capacity)
+
+    def find_barred_bits(self, farms: Indexes, offload_bits: Indexes) -> tuple[Indexes, Indexes]:
+        """Return the models that sensors of `farms` may not offload for, and those that they may not train.
+
+        `offload_bits` has the models that each could offload for otherwise.
+        """
+        slot_bits = np.zeros(len(farms), np.int64)
+        sensor_bits = np.zeros(len(farms), np.int64)
+        for item in self.reservations:
+            slot_bits |= item.barred_bits * np.isin(farms, item.slot_farms)
+            is_reserved = np.isin(farms, item.sensor_farms) & (offload_bits & item.model_bit != 0)
+            sensor_bits |= item.barred_bits * is_reserved
+        return slot_bits | sensor_bits, sensor_bits
 
     def find_heard_gateways(self) -> Mask:
         return self.ledger.gateways.takes_offers | (self.ledger.gateways.contact_at_s >= self.opened_at_s)

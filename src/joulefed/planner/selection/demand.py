@@ -20,6 +20,7 @@ from joulefed.planner.estimates.round_state import RoundState
 from joulefed.planner.selection.candidates import Candidates
 from joulefed.planner.selection.farm_limits import FarmLimits
 from joulefed.planner.selection.options import Options
+from joulefed.planner.selection.reservations import choose_reservations
 from joulefed.planner.selection.supply import Supply
 from joulefed.planner.types import (
     Floats,
@@ -54,7 +55,7 @@ class Demand:
         self.farm_limits = FarmLimits(state, progress, peers, now_s)
         supply = Supply(state, progress, candidates, job_counts, now_s)
         self.own_forecasts = _forecast_models(state, progress, supply, self.farm_limits, now_s)
-        partitions = model_rules.collect_forecasts(state.spec.round_id, len(models), peers)
+        partitions = model_rules.collect_forecasts(state.spec.round_id, models, peers)
         self._partition_count = 1 + len(partitions)
         parts_by_model = zip(self.own_forecasts, *partitions, strict=True)
         self.totals = [model_rules.sum_forecasts(parts) for parts in parts_by_model]
@@ -68,6 +69,7 @@ class Demand:
         is_served = is_pursued & (self._get_totals("accepted_count") < quorums)
         self.is_served: Mask = is_served if is_served.any() else is_pursued
         self.served_bits = sum(model.bit for model in self.list_served())
+        self.reservations = choose_reservations(models, self.totals, self.is_served, supply)
 
         self.pursued_quorum = int(quorums @ is_pursued)
         expected_counts = self._get_totals("expected_count")
@@ -82,7 +84,7 @@ class Demand:
         # The other partitions' expected updates by their targets.
         self.peer_counts = self._get_totals("committed_count") - self.committed_counts
         self.added_counts = np.zeros(len(models))
-        self._job_counts = np.array([np.count_nonzero(progress.models == model.index) for model in models])
+        self.job_counts = np.array([np.count_nonzero(progress.models == model.index) for model in models])
         self.shares = self.compute_shares(None)
         # The updates that this partition should add. A forecast replaces them with its own.
         self.quotas = self.shares * (quorums + margins - expected_counts).clip(0) * self.is_served
@@ -123,6 +125,23 @@ class Demand:
         peer_counts = (1 - plan_share) * peers[:, 0] / peers[:, 1].clip(1e-9)
         return np.asarray(own_counts / (own_counts + peer_counts))
 
+    def count_stable_needs(self) -> Floats:
+        """Return the further jobs here that each quorum needs if none is lost.
+
+        `shares` rests on the peers' older counts, so the partitions' shares can add up to far less than 1.
+        A partition's part of the jobs so far and the possible ones together does not change with their age.
+        """
+        own, totals = (
+            np.array([(item.known_count, item.accepted_count + item.pending_count) for item in items]).T
+            for items in (self.own_forecasts, self.totals)
+        )
+        is_competitor = totals[0] <= totals[0][:, None]
+        shares = (own[0] + is_competitor @ own[1]) / (totals[0] + is_competitor @ totals[1]).clip(1e-9)
+        needs = shares * np.array([model.quorum for model in self.models]) - own[1]
+        return np.asarray(
+            np.maximum(needs.clip(None, self.jobless_counts), self.shares * self.jobless_counts)
+        )
+
     def list_job_quotas(self, count_jobs: Callable[[int], float]) -> list[tuple[ModelQuota, int]]:
         """Return each served model's further jobs here, the scarcest first. It gets `count_jobs(quorum)`."""
         quotas = []
@@ -133,7 +152,7 @@ class Demand:
             )
             share = own_count / max(total_count, 1) if total_count < math.inf else 1 / self._partition_count
             model = self.models[position]
-            job_count = int(self._job_counts[position] + self.added_counts[position])
+            job_count = int(self.job_counts[position] + self.added_counts[position])
             if self.is_served[position]:
                 quotas.append((model, math.ceil(count_jobs(model.quorum) * share - 1e-9) - job_count))
         return quotas
@@ -160,7 +179,7 @@ class Demand:
         indexes = [model.index for model in self.models]
         accepted_models = ledger.jobs.model[ledger.find_accepted_sensors()]
         counts = np.bincount(accepted_models, minlength=max(indexes) + 1)[indexes]
-        for forecasts in model_rules.collect_forecasts(state.spec.round_id, len(indexes), peers):
+        for forecasts in model_rules.collect_forecasts(state.spec.round_id, self.models, peers):
             counts += [forecast.accepted_count for forecast in forecasts]
         return int(np.count_nonzero(counts >= [model.quorum for model in self.models]))
 
@@ -221,6 +240,7 @@ def _forecast_models(
             capped_count=farm_limits.count_capped_jobs(position, supply),
             pair_counts=tuple(supply.count_jobs(model.bit | other.bit) for other in state.models[:position]),
             success_rate=0.0 if _is_backed_off(state, model.model_id) else success_rate,
+            known_count=float(supply.count_known_jobs(model.bit).sum()),
         )
         forecasts.append(forecast)
     return forecasts

@@ -11,10 +11,14 @@ import numpy as np
 from joulefed.planner.arrays import hash_to_unit_interval
 from joulefed.planner.estimates.history import DEFAULT_SUCCESS_RATE
 from joulefed.planner.estimates.round_state import NO_MODEL, SURPLUS
+from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.selection.demand import MAX_WHOLE_FARM_FRACTION, Demand
 from joulefed.planner.selection.options import Options
 from joulefed.planner.types import Floats, Indexes, Mask, Records
+from joulefed.protocol.models import MAX_MODEL_COUNT
 from joulefed.protocol.outcomes import Mode
+
+MARGIN_FRACTIONS = (0.0, 0.1, 0.4, 1.0)  # The first step gives a small quorum one spare job.
 
 
 def restrict_modes(demand: Demand, options: Options, *, excludes_surplus: bool = False) -> Options:
@@ -52,12 +56,49 @@ def _find_valid_indexes(indexes: Indexes, bits: Indexes) -> Mask:
 
 def assign_offers(demand: Demand, offers: Records) -> Records:
     """Set each offer's model. Return those that their farms' limits allow."""
-    return _assign_rows(demand, offers, [np.full(len(demand.models), np.inf)], np.zeros(len(demand.models)))
+    stages = [*_list_scarce_limits(demand, offers), np.full(len(demand.models), np.inf)]
+    return _assign_rows(demand, offers, stages, np.zeros(len(demand.models)))
+
+
+def _list_scarce_limits(demand: Demand, rows: Records) -> list[Floats]:
+    """Return rising counts of the jobs or offers in `rows` for each model that later ones may not supply.
+
+    A slot is spent once its offer is handed over, and a spare can take that of an allocated sensor. So each
+    such model gets its quorum, and then its margin, before another gets a spare.
+    """
+    jobs = demand.state.ledger.jobs
+    bits = np.array([model.bit for model in demand.models])
+    is_counted = jobs.phase != JobPhase.NONE.value
+    is_counted[rows["sensor"]] = False
+    sensors = is_counted.nonzero()[0]
+    indexes = [model.index for model in demand.models]
+    # The demand's counts lack the offers, and the jobs since its snapshot.
+    new_counts = np.bincount(jobs.model[sensors], minlength=MAX_MODEL_COUNT)[indexes] - demand.job_counts
+    needs = demand.count_stable_needs() - new_counts
+    quotas = np.maximum(demand.quotas / DEFAULT_SUCCESS_RATE - new_counts, needs).clip(0)
+    possible_counts = np.array([own.known_count for own in demand.own_forecasts])
+    capped_counts = np.array([own.capped_count for own in demand.own_forecasts])
+    # By model: those that need the same sensors, because they have no more.
+    is_competitor = possible_counts <= possible_counts[:, None]
+    gateway_bits = demand.state.ledger.get_model_bits()[rows["gateway"]]
+    used_counts = new_counts.sum() + np.count_nonzero(gateway_bits & bits[:, None], axis=1)
+    is_scarce = is_competitor @ quotas > possible_counts - used_counts
+    is_scarce |= quotas > capped_counts - used_counts
+    if not is_scarce.any():
+        return []
+    # A model's margin precedes the quorum of a lower priority, unless that one has fewer sensors.
+    priorities = np.array([model.priority for model in demand.models])
+    precedes = is_competitor.T & (priorities < priorities[:, None]) & demand.is_served
+    # A partition's needs are fractions, and all of them rounded up can exceed its slots.
+    stages = [~precedes.any(axis=0) * needs.round(), precedes.any(axis=1) * quotas, needs.round()]
+    stages += [needs + fraction * (quotas - needs) for fraction in MARGIN_FRACTIONS]
+    return [is_scarce * limits for limits in stages]
 
 
 def assign_jobs(demand: Demand, jobs: Records) -> Records:
     """As `assign_offers`. No model gets a spare job while another that could use it lacks one."""
-    limits = [demand.shares * demand.jobless_counts, demand.quotas / DEFAULT_SUCCESS_RATE]
+    limits = [demand.added_counts + counts for counts in _list_scarce_limits(demand, jobs)]
+    limits += [demand.shares * demand.jobless_counts, demand.quotas / DEFAULT_SUCCESS_RATE]
     if not demand.state.policy.has_forecast:  # Its jobs were chosen model by model.
         limits.clear()
     return _assign_rows(demand, jobs, [*limits, np.full(len(demand.models), np.inf)], demand.added_counts)
@@ -106,4 +147,6 @@ def _find_job_bits(demand: Demand, jobs: Records) -> Indexes:
     state, ledger = demand.state, demand.state.ledger
     bits = ledger.get_model_bits()[jobs["gateway"]] & ~ledger.reports.excluded_model_bits[jobs["sensor"]]
     bits = bits.astype(np.int64) & demand.served_bits
+    if state.reservations:
+        bits &= ~state.find_barred_bits(ledger.sensors.farm[jobs["sensor"]], bits)[0]
     return np.where(jobs["mode"] == Mode.LOCAL.value, state.local_bits, bits)

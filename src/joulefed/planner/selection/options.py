@@ -54,6 +54,12 @@ class Options:
             due_bits &= ~ledger.reports.excluded_model_bits.take(sensors)[:, None]
             self._model_bits = due_bits & state.served_bits
         spendable_j = (balances.budget_j - state.reserve_j)[:, None]
+        self._offload_bits = local_bits = self._model_bits
+        if state.reservations:
+            affordable_bits = _merge_slots(self._model_bits * (costs.offload_j <= spendable_j))
+            barred_offload_bits, barred_local_bits = state.find_barred_bits(self.farms, affordable_bits)
+            self._offload_bits = self._model_bits & ~barred_offload_bits[:, None]
+            local_bits = self._model_bits & ~barred_local_bits[:, None]
         self.sensors, self.budget_j, self.is_last_resort = sensors, balances.budget_j, balances.is_last_resort
         self.gateways = costs.gateways
         self.offload_j = costs.offload_j
@@ -68,7 +74,7 @@ class Options:
             airtime_s = costs.local_airtime_s + penalties_s[costs.gateways]
             local_slots = np.where(costs.local_j < np.inf, airtime_s, np.inf).argmin(axis=1)
         slot_s = costs.local_airtime_s + self.train_s[:, None]
-        slot_s[~(costs.local_j <= spendable_j) | (self._model_bits & state.local_bits == 0)] = np.inf
+        slot_s[~(costs.local_j <= spendable_j) | (local_bits & state.local_bits == 0)] = np.inf
         self.local_slot_j = costs.local_j
         self.local_slot_airtime_s = np.where(slot_s <= remaining_s, costs.local_airtime_s, np.inf)
         if has_siblings:
@@ -80,7 +86,7 @@ class Options:
         local_s = select_slots(slot_s, local_slots)
 
         unqueued_s = costs.offload_airtime_s + state.job_cpu_s.take(costs.gateways)
-        unqueued_s[~(costs.offload_j <= spendable_j) | (self._model_bits == 0)] = np.inf
+        unqueued_s[~(costs.offload_j <= spendable_j) | (self._offload_bits == 0)] = np.inf
         max_bytes = np.where(table.max_readings_bytes > 0, table.max_readings_bytes, np.inf)
         max_bytes = np.where(state.slot_counts > 0, max_bytes, -1.0)
         offload_s = np.where(costs.offload_bytes <= max_bytes.take(costs.gateways), unqueued_s, np.inf)
@@ -88,7 +94,7 @@ class Options:
         self.duration_s = np.minimum(find_row_minimums(offload_s), local_s)  # The shortest, without queues.
         self.is_feasible: Mask = self.duration_s <= remaining_s
         self._has_labels = _merge_slots(due_bits) != 0
-        self._is_served = _merge_slots(self._model_bits) != 0
+        self._is_served = _merge_slots(self._offload_bits | (local_bits & state.local_bits)) != 0
         self._fits_time = find_row_minimums(unqueued_s) <= remaining_s
         self.lacks_energy = np.minimum(find_row_minimums(unqueued_s), local_s) == np.inf
         self.lacks_energy &= self._is_served & (self.local_j < np.inf)
@@ -108,7 +114,7 @@ class Options:
 
     def find_offload_bits(self) -> Indexes:
         """Return the models that each sensor has a feasible offload for."""
-        return _merge_slots(self._model_bits * (self.offload_airtime_s < np.inf))
+        return _merge_slots(self._offload_bits * (self.offload_airtime_s < np.inf))
 
     def select_rows(self, rows: Indexes) -> "Options":
         options = copy.copy(self)

@@ -52,7 +52,7 @@ class Supply:
         remaining_s = state.limit_at_s - max(now_s, state.opened_at_s)
         core_counts = table.core_count * (remaining_s // np.maximum(state.job_cpu_s, 1e-9))
         slot_counts = np.minimum(state.slot_counts, core_counts.clip(0))
-        self._slot_counts = np.bincount(table.farm + 1, slot_counts, len(job_counts) + 1)[1:]
+        self.slot_counts = np.bincount(table.farm + 1, slot_counts, len(job_counts) + 1)[1:]
         self._local_bits = state.local_bits
         self._gateway_bits = ledger.get_model_bits()
         offload_counts = np.bincount(progress.gateways[~progress.is_local], minlength=table.row_count)
@@ -81,19 +81,26 @@ class Supply:
 
     def count_farm_jobs(self, model_bits: int) -> Floats | None:
         """Return the same by farm, or None while it is unknown."""
-        if model_bits & self._unbounded_bits:
-            return None
+        return None if model_bits & self._unbounded_bits else self.count_known_jobs(model_bits)
+
+    def count_known_jobs(self, model_bits: int) -> Floats:
+        """Return the same by farm, from the sensors that are known or predicted."""
         key = (self._patterns & model_bits != 0).tobytes(), bool(model_bits & self._local_bits)
         if key not in self._counts:
             self._counts[key] = self._count_eligible_jobs(model_bits)
         return self._counts[key]
 
+    def count_farm_sensors(self, model_bit: int) -> Floats:
+        """Return, by farm, the sensors that could offload for that model if there were slots for all."""
+        weights = self._weights * (self._offload_bits & model_bit != 0)
+        return np.bincount(self._farms, weights, len(self.slot_counts)).astype(np.float64)
+
     def _count_eligible_jobs(self, model_bits: int) -> Floats:
         can_train = self._can_train & bool(model_bits & self._local_bits)
         is_eligible = can_train | (self._offload_bits & model_bits != 0)
-        counts = np.bincount(self._farms, self._weights * is_eligible, len(self._slot_counts))
+        counts = np.bincount(self._farms, self._weights * is_eligible, len(self.slot_counts))
         local_counts = np.bincount(self._farms, self._weights * can_train, len(counts))
-        return np.asarray(np.minimum(counts, np.minimum(local_counts + self._slot_counts, self._max_counts)))
+        return np.asarray(np.minimum(counts, np.minimum(local_counts + self.slot_counts, self._max_counts)))
 
 
 def _list_standby_sensors(state: RoundState) -> tuple[Indexes, Indexes, Floats]:

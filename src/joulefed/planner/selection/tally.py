@@ -49,6 +49,7 @@ class Tally:
         self.progress = progress = Progress(state, len(peers) + 1, now_s)
         state.set_availability(progress.is_live, progress.count_open_slots())
         state.served_bits = state.due_bits
+        state.reservations = []
         self.candidates = Candidates(state, progress, peers, now_s)
         self._schedules: dict[bytes, Schedule] = {}
         self._is_supply_ample = self._check_ample_supply()
@@ -315,7 +316,8 @@ class Tally:
         preferences = demand.compute_preferences(candidates.options)
         is_outdated = state.served_bits != state.due_bits or bool(preferences) != bool(state.preferences)
         state.preferences = preferences
-        if is_outdated:
+        state.reservations = demand.reservations
+        if is_outdated or state.reservations:
             self.candidates = Candidates(state, self.progress, self.peers, self.now_s)
             self._schedules.clear()
         return demand
