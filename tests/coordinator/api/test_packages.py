@@ -106,7 +106,7 @@ async def test_package_survives_a_restore_and_a_retirement_ends_its_signature(pi
     await run_command(cluster, "model", "retire", "new")
     with pytest.raises(InputError, match="sign it again"):
         await operator.promote_model("new")
-    promoted = await run_command(cluster, "model", "promote", "new", "--json")
+    promoted = await run_command(cluster, "model", "promote", "new", "--force", "--json")
     assert promoted["package"]["serial"] > added["package"]["serial"]
     assert await fetch_wheel(cluster) == wheel
     readings_path = tmp_path / "readings.csv"
