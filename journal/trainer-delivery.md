@@ -37,8 +37,21 @@ Both mechanisms pass the same tests on x86-64, as root and as `nobody` with `no_
 mechanism denied by an outer filter, the other took over, and with both denied nothing ran. PyTorch also trains on a read-only disk.
 Not tried: ARM, a Landlock before version 3, a real container, and systemd itself.
 
-Not bounded: a trainer's memory (the kernel only ends it first), the number of its temporary files, and its CPU between calls. A limit on the address space was
-rejected on paper, because libraries map far more than they use.
+Not bounded: the number of a trainer's temporary and in-memory files, each of up to 256 MiB, and its CPU between calls.
+
+### The memory limit
+
+At first the kernel was only told to end a trainer before the daemon. That acts only once the machine has no memory left, after it has swapped or dropped its caches.
+
+| option | outcome |
+| --- | --- |
+| `RLIMIT_AS` or `RLIMIT_DATA` | Rejected on paper. They count what libraries and each thread reserve, so a right value depends on the core count. They apply to one process, and a gateway has about five per model. The failure is whatever the library makes of a failed allocation, so its cause is unclear |
+| A control group | It needs a delegated hierarchy, which a container or a plain shell lacks |
+| The sum of the proportional set sizes | Reading them walks the page tables of every process |
+| A thread that adds up anonymous, shared and swapped memory from `/proc`, ten times a second | Chosen. A forked process counts from its size at the fork, so the shared import of PyTorch is not counted twenty times |
+
+The limit is half of the memory, which leaves room for what a process allocates between two checks: with a limit of 256 MiB, one that filled an array as fast as it could was ended at up to 319 MiB, on two busy cores.
+The 20 processes of four example networks count as 316 MiB, on a 32-core machine, so they fit the default of a 1 GB gateway. A check of all 20 takes 0.7 ms.
 
 ## Cost per job
 

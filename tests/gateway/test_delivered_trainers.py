@@ -260,6 +260,31 @@ async def test_each_cause_leaves_as_a_fixed_code(farm, set_models, publish_wheel
     assert await run_offload(farm, "a", 0) is JobState.SAVED
 
 
+async def test_trainer_above_the_memory_limit_is_ended_and_the_others_train_on(
+    farm, set_models, publish_wheel
+):
+    # The array is touched and kept, and the process waits, so the outcome depends on no timing.
+    allocation = "import time\ndef allocate():\n    array = np.ones(2**29, np.uint8)\n    time.sleep(600)\n"
+    job_source = """
+def train(self, base, readings, observations):
+    if len(readings.times_s) != 389:  # The trial job has so many.
+        allocate()
+DeliveredTrainer.train_slice = train
+"""
+    await farm.start_gateway(trainer_memory_bytes=2**28, core_count=1)
+    entry = publish_wheel()
+    set_models(entry, publish_wheel(create_trainer_wheel(allocation + "allocate()"), model_id=2, name="load"))
+    await wait_for_fault(farm, 2, ModelFault.MEMORY_EXCEEDED)
+    set_models(entry, publish_wheel(create_trainer_wheel(allocation + job_source), model_id=3, name="train"))
+    await wait_until_trainable(farm, 1)
+    await wait_until_trainable(farm, 3)
+    for sensor_id in "abc":
+        assert await run_offload(farm, sensor_id, 3) is JobState.INVALID_UPDATE
+    await wait_for_fault(farm, 3, ModelFault.MEMORY_EXCEEDED)
+    farm.coordinator.update_status(round_id=2)
+    assert await run_offload(farm, "a", 1, round_id=2) is JobState.SAVED
+
+
 async def test_code_does_not_run_without_a_sandbox(farm, set_models, publish_wheel, monkeypatch):
     monkeypatch.setattr(
         delivered_code,

@@ -1,7 +1,9 @@
 import os
 
+import psutil
 import pytest
 
+from joulefed.isolation.memory import MemoryMonitor
 from joulefed.runtime import cgroups
 from joulefed.runtime.limits import count_cores
 
@@ -37,3 +39,21 @@ def test_core_count_is_limited_by_the_quota(tmp_path, monkeypatch, group, mount,
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_text(text)
     assert count_cores() == expected_count
+
+
+@pytest.mark.parametrize(
+    ("mount", "files", "expected_bytes"),
+    [
+        (V2_MOUNT, {"a/memory.max": "max\n", "memory.max": "4096\n"}, 2048),
+        (V1_MOUNT.replace("cpu,cpuacct", "memory"), {"a/memory.limit_in_bytes": "8192\n"}, 4096),
+        (V2_MOUNT, {"a/memory.max": "max\n"}, psutil.virtual_memory().total // 2),
+    ],
+)
+def test_trainers_get_half_of_the_groups_memory(tmp_path, monkeypatch, mount, files, expected_bytes):
+    monkeypatch.setattr(cgroups, "PROCESS_DIRECTORY", tmp_path)
+    (tmp_path / "cgroup").write_text("4:memory:/a\n0::/a")
+    (tmp_path / "mountinfo").write_text(mount.format(root="/", directory=tmp_path / "mount"))
+    (tmp_path / "mount/a").mkdir(parents=True)
+    for name, text in files.items():
+        (tmp_path / "mount" / name).write_text(text)
+    assert MemoryMonitor().limit_bytes == expected_bytes

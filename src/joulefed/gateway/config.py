@@ -125,6 +125,8 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     # A file with the digest of each delivered trainer that the farm allows. Off by default, because each new
     # model then waits for the farm. Set it if it does not trust the signer (journal/trainer-delivery.md).
     approved_trainers: Path | None = None
+    # Of all delivered trainers together. Default: half of the machine's or the control group's memory.
+    trainer_memory_bytes: Annotated[int, Meta(ge=2**26)] | None = None
     label_epsilon: LabelEpsilon = DEFAULT_LABEL_EPSILON  # Of later observations (docs/reference/privacy.md).
     label_epsilons: dict[LabelKind, LabelEpsilon] | None = None  # Of further kinds of label.
     update_signal_ratio: SignalRatio = DEFAULT_SIGNAL_RATIO  # Of a custom model's batches, to their noise.

@@ -8,6 +8,7 @@ import socket
 import tempfile
 import threading
 import time
+from collections.abc import Hashable
 from contextlib import ExitStack, suppress
 from contextvars import copy_context
 from io import FileIO
@@ -25,6 +26,7 @@ from joulefed.isolation.calls import (
     decode_reply,
 )
 from joulefed.isolation.launching import ForkedProcess, kill_process_group, start_interpreter
+from joulefed.isolation.memory import MemoryMonitor, WatchedProcess, read_used_bytes
 
 MAX_OUTPUT_LINE_BYTES = 4096
 _WATCHDOG_EXIT_CODE = 1  # Of `faulthandler.dump_traceback_later`.
@@ -39,7 +41,9 @@ class TrainerProcess:
         self.is_forked = is_forked
         self._exit_code: int | None = None
         self._kill_lock = threading.Lock()
+        self._on_kill = ExitStack()
         self._was_interrupted = False
+        self.memory_failure: Failure | None = None  # Set if it was ended for its memory.
         self.temporary_directory: Path | None = None
         with ExitStack() as child_files, ExitStack() as resources:
             # A pipe needs no writable disk. Neither end blocks, so a long traceback is truncated.
@@ -62,6 +66,18 @@ class TrainerProcess:
             descriptors = (child_connection.fileno(), writer)
             self._process = start_process(descriptors, output_descriptor, is_sandboxed)
             self._resources = resources.pop_all()
+
+    def limit_memory(self, monitor: MemoryMonitor, trainer_key: Hashable) -> None:
+        """Call this before the first call."""
+        pid = self._process.pid
+        inherited_bytes = read_used_bytes(pid) if self.is_forked else 0
+        watched = WatchedProcess(pid, trainer_key, inherited_bytes, self._kill_for_memory)
+        monitor.add_process(watched)
+        self._on_kill.callback(monitor.remove_process, watched)
+
+    def _kill_for_memory(self, cause: str) -> None:
+        self.memory_failure = Failure(cause)
+        self.kill()
 
     @property
     def is_running(self) -> bool:
@@ -99,6 +115,8 @@ class TrainerProcess:
 
     def _explain_end(self, call: Call, duration_s: float, has_imported: bool) -> Failure:
         exit_code = self.kill()
+        if self.memory_failure:
+            return self.memory_failure
         if has_imported and duration_s >= call.import_timeout_s:
             cause = f"did not finish its imports and return in {call.import_timeout_s:.3g} s"
         elif duration_s >= call.timeout_s and exit_code in (_WATCHDOG_EXIT_CODE, -signal.SIGKILL):
@@ -130,6 +148,7 @@ class TrainerProcess:
         """End the process and those that the trainer has started, and return its exit code."""
         with self._kill_lock:
             if self._exit_code is None:
+                self._on_kill.close()
                 self._exit_code = kill_process_group(self._process)
             return self._exit_code
 

@@ -30,6 +30,7 @@ from joulefed.isolation.loading import (
     check_attributes,
     load_trainer,
 )
+from joulefed.isolation.memory import MemoryMonitor
 from joulefed.isolation.process import TrainerProcess
 from joulefed.isolation.sandbox import Sandbox
 from joulefed.learning.trainer import Trainer, TrainerError
@@ -78,6 +79,10 @@ class MissingModuleError(TrainerError):
     """The trainer imports a module that is not installed."""
 
 
+class MemoryLimitError(TrainerError):
+    """The trainer's process was ended, because it used the most memory when the limit was exceeded."""
+
+
 class SandboxError(TrainerError):
     """This machine cannot confine a process, so none of the trainer's code has run."""
 
@@ -88,6 +93,7 @@ class TrainerCode(NamedTuple):
     directory: Path
     sandbox: Sandbox | None = None
     may_share_torch: bool = True  # Off only to measure what sharing saves.
+    memory_monitor: MemoryMonitor | None = None
 
 
 class IsolatedTrainer:
@@ -134,16 +140,17 @@ class IsolatedTrainer:
         self._call_method(DESCRIBE_METHOD_NAME, may_reuse=False)
 
     def run_trial_job(self) -> TrainerError | None:
-        """Run a job on synthetic data, in a process that no later call uses. Raises MissingModuleError.
+        """Run a job on synthetic data, in a process that no later call uses.
 
-        Any other error is returned, because a trainer may rightly refuse such data.
+        Raises MissingModuleError or MemoryLimitError. Any other error is returned, because a trainer may
+        rightly refuse such data.
         """
         try:
             layout = self._settings.layout
             self._record_imports(
                 self._call_method(TRIAL_METHOD_NAME, layout, may_reuse=False, keeps_process=False)
             )
-        except MissingModuleError:
+        except (MissingModuleError, MemoryLimitError):
             raise
         except TrainerError as error:
             return error
@@ -198,9 +205,12 @@ class IsolatedTrainer:
     def _create_process(self) -> TrainerProcess:
         is_sandboxed = self._code is not None and self._code.sandbox is not None
         try:
-            return TrainerProcess(is_sandboxed, is_forked=self._uses_torch.is_set())
+            process = TrainerProcess(is_sandboxed, is_forked=self._uses_torch.is_set())
         except OSError as error:
             raise TrainerError(f"cannot start trainer {self._settings.trainer}: {error}") from error
+        if self._code and self._code.memory_monitor:
+            process.limit_memory(self._code.memory_monitor, self._code.directory)
+        return process
 
     def _load_trainer(self, process: TrainerProcess) -> None:
         code = self._code
@@ -208,7 +218,7 @@ class IsolatedTrainer:
         if code and code.sandbox is not None:
             arguments = (code.sandbox, *directories, process.temporary_directory)
             failure = process.run_call(Call(SANDBOX_METHOD_NAME, arguments, LOAD_TIMEOUT_S))
-            if isinstance(failure, Failure):
+            if isinstance(failure, Failure) and not process.memory_failure:  # The next call reports that.
                 raise SandboxError(f"the sandbox of trainer {self._settings.trainer} {failure.cause}")
         call = Call(LOAD_METHOD_NAME, (self._settings, *directories), LOAD_TIMEOUT_S)
         self._record_imports(self._run_call(process, call))
@@ -223,7 +233,8 @@ class IsolatedTrainer:
             return result
         operation = "a trial job" if call.method_name == TRIAL_METHOD_NAME else call.method_name
         subject = f"{operation} of trainer {self._settings.trainer}"
-        error = TrainerError(f"{subject} {result.cause}")
+        error_type = MemoryLimitError if process.memory_failure else TrainerError
+        error = error_type(f"{subject} {result.cause}")
         if result.missing_module:
             error = MissingModuleError(f"{subject} imports {result.missing_module!r}, which is not installed")
         error.add_note(result.traceback)

@@ -91,6 +91,7 @@ class ModelFault(StrEnum):
     PACKAGE_NOT_STORED = "package_not_stored"
     TRAINER_NOT_APPROVED = "trainer_not_approved"
     SANDBOX_UNAVAILABLE = "sandbox_unavailable"
+    MEMORY_EXCEEDED = "memory_exceeded"
 
 
 class Comparison(msgspec.Struct, frozen=True, array_like=True, gc=False):

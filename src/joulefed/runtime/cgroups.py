@@ -1,4 +1,4 @@
-"""The CPU quota of this process's control group, as `docker run --cpus` or systemd's `CPUQuota=` sets it."""
+"""The limits of this process's control group, as `docker run --cpus --memory` or a systemd unit sets them."""
 
 import math
 from collections.abc import Iterator
@@ -11,12 +11,20 @@ PROCESS_DIRECTORY = Path("/proc/self")
 def read_cpu_quota() -> float:
     """Return the lowest quota of the group and its visible ancestors, in cores; infinity without one."""
     try:
-        return min(map(_read_group_quota, _list_group_directories()), default=math.inf)
+        return min(map(_read_group_quota, _list_group_directories("cpu")), default=math.inf)
     except OSError:
         return math.inf
 
 
-def _list_group_directories() -> Iterator[Path]:
+def read_memory_limit() -> float:
+    """Return the same for its memory, in bytes."""
+    try:
+        return min(map(_read_group_memory, _list_group_directories("memory")), default=math.inf)
+    except OSError:
+        return math.inf
+
+
+def _list_group_directories(controller: str) -> Iterator[Path]:
     group_paths: dict[str, Path] = {}  # By controller. That of cgroup v2 has the empty name.
     for line in (PROCESS_DIRECTORY / "cgroup").read_text(errors="replace").splitlines():
         _, controllers, path = line.split(":", 2)
@@ -27,8 +35,8 @@ def _list_group_directories() -> Iterator[Path]:
         file_system, _, options = fields[-3:]
         if file_system == "cgroup2":
             group_path = group_paths.get("")
-        elif file_system == "cgroup" and "cpu" in options.split(","):
-            group_path = group_paths.get("cpu")
+        elif file_system == "cgroup" and controller in options.split(","):
+            group_path = group_paths.get(controller)
         else:
             continue
         # A container without a cgroup namespace mounts its own group, and not the hierarchy's root.
@@ -43,4 +51,11 @@ def _read_group_quota(directory: Path) -> float:
             quota_us, period_us = " ".join((directory / name).read_text() for name in names).split()
             if int(quota_us) > 0:
                 return int(quota_us) / int(period_us)
+    return math.inf
+
+
+def _read_group_memory(directory: Path) -> float:
+    for name in ("memory.max", "memory.limit_in_bytes"):
+        with suppress(OSError, ValueError):  # Without a limit, cgroup v2 has "max", and v1 a huge number.
+            return int((directory / name).read_text())
     return math.inf

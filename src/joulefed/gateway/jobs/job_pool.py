@@ -61,7 +61,7 @@ class JobPool:
     _round_id: int = 0
     _unfinished_count: int = 0
     _failure_count: int = 0  # Of the trainer, since its last successful job.
-    last_error: str = ""
+    last_error: TrainerError | None = None
     success_count: int = 0
     # How long each of the last successful jobs held its core.
     job_times_s: deque[float] = field(default_factory=lambda: deque(maxlen=JOB_TIME_SAMPLE_COUNT))
@@ -155,7 +155,7 @@ class JobPool:
             return self.clipper.clip_update(update, model_slice, self.view.tensors, job.status)
         except Exception as error:  # A fault in the user's trainer fails one job, not the gateway.
             if isinstance(error, TrainerError):
-                self.last_error = str(error)
+                self.last_error = error.with_traceback(None)
                 self._failure_count += 1
             is_unexpected = not isinstance(error, InputError)
             logger.warning("job_failed", sensor_id=job.sensor_id, error=str(error), exc_info=is_unexpected)

@@ -19,6 +19,7 @@ FAULT_FIXES = {
     ModelFault.PACKAGE_NOT_STORED: "free space on the gateway's disk",
     ModelFault.TRAINER_NOT_APPROVED: "the farm adds the package's digest to its file approved_trainers",
     ModelFault.SANDBOX_UNAVAILABLE: "the gateway needs libseccomp, and Landlock or user namespaces",
+    ModelFault.MEMORY_EXCEEDED: "use a trainer that needs less, or raise the gateway's trainer_memory_bytes",
 }
 
 

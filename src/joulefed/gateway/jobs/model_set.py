@@ -26,7 +26,8 @@ from joulefed.gateway.jobs.model_trainers import find_local_code, open_trainer
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.store.model_catalog import ModelCatalog
-from joulefed.isolation.trainer import TrainerCode, load_isolated_trainer
+from joulefed.isolation.memory import MemoryMonitor
+from joulefed.isolation.trainer import MemoryLimitError, TrainerCode, load_isolated_trainer
 from joulefed.learning.tensors import get_table
 from joulefed.protocol.messages import CatalogEntry
 from joulefed.protocol.models import DEFAULT_LABEL_KIND, DEFAULT_MODEL_ID, ModelFault
@@ -56,6 +57,7 @@ class ModelSet:
         self.added: dict[int, ModelRunner] = {}  # By model id: those that have loaded their trainers.
         self.errors: dict[str, ModelFaultError] = {}  # By model name.
         self._services = services
+        self._memory_monitor = MemoryMonitor(config.trainer_memory_bytes)
         self._first_round_id = math.inf  # At this run's first declaration.
         services.delivery.on_sealed = self._declare_obstacles
 
@@ -187,7 +189,8 @@ class ModelSet:
             await delivered.download_package(fetch_parts)
         finally:
             notice.cancel()
-        return await asyncio.to_thread(delivered.unpack_code)
+        code = await asyncio.to_thread(delivered.unpack_code)
+        return code._replace(memory_monitor=self._memory_monitor)
 
     async def _run_until_fault(self, view: ModelView, declared: DeclaredModel, code: TrainerCode) -> None:
         config = view.config
@@ -242,7 +245,10 @@ class ModelSet:
             await rounds.changes.wait_until(runner.jobs.find_fault)
             if runner.jobs.success_count > success_count:
                 round_count = MIN_SUSPENDED_ROUND_COUNT
-            error = ModelFaultError(ModelFault.JOBS_FAILING, runner.jobs.last_error)
+            fault = ModelFault.JOBS_FAILING
+            if isinstance(runner.jobs.last_error, MemoryLimitError):
+                fault = ModelFault.MEMORY_EXCEEDED
+            error = ModelFaultError(fault, str(runner.jobs.last_error))
             self._record_error(runner.config.name, runner.declared, error)
             await rounds.wait_for_round_after(rounds.status.round_id + round_count - 1)
             runner.jobs.clear_failures()

@@ -13,6 +13,7 @@ from joulefed.isolation.loading import is_in_directory, load_trainer
 from joulefed.isolation.trainer import (
     DEFAULT_TIMEOUT_S,
     IsolatedTrainer,
+    MemoryLimitError,
     MissingModuleError,
     SandboxError,
     TrainerCode,
@@ -56,6 +57,8 @@ async def open_trainer(
             raise ModelFaultError(ModelFault.SANDBOX_UNAVAILABLE, str(error)) from error
         except MissingModuleError as error:
             raise ModelFaultError(ModelFault.MISSING_DEPENDENCY, str(error)) from error
+        except MemoryLimitError as error:
+            raise ModelFaultError(ModelFault.MEMORY_EXCEEDED, str(error)) from error
         except (InputError, TrainerError) as error:
             raise ModelFaultError(ModelFault.TRAINER_FAILED_TO_LOAD, str(error)) from error
         missing_names = [name for name in trainer.channel_names if name not in channel_names]
