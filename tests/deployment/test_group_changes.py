@@ -1,5 +1,6 @@
 """`group add`, `group drain`, and `replica replace`, `add` and `remove` with groups, on real replicas."""
 
+import asyncio
 import contextlib
 
 import pytest
@@ -12,14 +13,26 @@ from joulefed.config import ReplicaConfig, load_config
 from joulefed.deployment.bundles import Deployment
 from joulefed.errors import InputError
 from joulefed.protocol.codec import compute_partition
+from joulefed.supervisor.members.steps import select_copied
+from joulefed.supervisor.start_gate.client import GateClient
 from joulefed.supervisor.start_gate.gate import Phase
 from tests.deployment.test_members import check_receipt, wait_for_phase
 from tests.support.live_cluster import SENSOR_IDS, declare_gateway, publish_round
 from tests.support.machines import Machines
 from tests.support.messages import MODEL, build_check_ins
-from tests.support.waiting import wait_until
+from tests.support.waiting import TIMEOUT_S, wait_until
 
 FARM_ID = "valley"
+
+
+async def wait_for_copies(machines, replica_count):
+    """Wait until no replica counts as failed, since a command takes the vote from a failed one first."""
+    paths = [machines.get_replica_path(f"replica-{number + 1}") for number in range(replica_count)]
+    configs = [load_config(path, ReplicaConfig) for path in paths]
+    addresses = [config.address for config in configs]
+    async with GateClient(configs[0].tls) as client, asyncio.timeout(TIMEOUT_S):
+        while len(select_copied((await client.fetch_statuses(addresses)).reports, 0)) < replica_count:
+            await asyncio.sleep(0.1)
 
 
 @pytest.mark.timeout(600)
@@ -69,11 +82,13 @@ async def test_a_cluster_of_three_gains_a_group_and_five_voters_and_replaces_any
         await check_cluster(1, 2, 3, 4, 5)
         machines.start_replica("replica-3")
         await wait_until(lambda: list_holders(1) == [4, 5, 6])
+        await wait_for_copies(machines, 6)
 
         # A spare takes the vote of a replica, which stays in its group.
         assert await machines.add_replica() == "replica-7"
         await check_cluster(2, 3, 4, 5, 7)
         await wait_until(lambda: list_holders(0) == [2, 3, 4, 5, 7])
+        await wait_for_copies(machines, 7)
 
         # It replaces a lost voter, so that replica votes again.
         machines.kill_replica("replica-5")

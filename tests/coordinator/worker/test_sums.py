@@ -117,6 +117,8 @@ async def cluster(store):
     cluster = Cluster(ViewTracker(store, await store.read_snapshot(), 1.0))
     for partition in range(PARTITION_COUNT):
         await cluster.take_over("abc"[partition % 3], partition)
+    for summer in cluster.summers.values():  # On a busy machine, one that is still summing can seem stuck.
+        assert await summer.wait_until_summed()
     return cluster
 
 
