@@ -133,7 +133,7 @@ def cut_power(scenario):
 def test_queued_handshake_of_a_large_fleet_starts_no_other(reconnection_s):
     scenario = Scenario(reconnection_s=reconnection_s).connect()
     cut_power(scenario)
-    assert scenario.router.get_reconnection_delay(is_read=True) == reconnection_s
+    assert scenario.router.get_reconnection_delay(is_read=True) == 3 * reconnection_s
     assert scenario.router.get_reconnection_delay(is_read=False) == reconnection_s / 5
     scenario.handshake_s = 2.5
     scenario.send_request()
@@ -148,6 +148,15 @@ def test_only_a_writer_that_returns_to_a_standby_soon_moves_to_the_owner(is_read
     scenario.send_request(hold_s=60.0, **({"watched_version": 2} if is_read else {}))
     scenario.advance_time(7.0)
     assert scenario.router.primary == ("b" if is_read else "a")
+
+
+def test_backup_stream_after_a_power_cut_of_a_large_fleet_follows_the_round():
+    scenario = Scenario(reconnection_s=10).connect()
+    cut_power(scenario)
+    scenario.router.prefer_owner(scenario.now_s)
+    scenario.send_request(hold_s=300.0)
+    assert scenario.advance_time(74.0) == [(Probe, "a")]
+    assert (Probe, "b") in scenario.advance_time(152.0)
 
 
 def test_owner_is_preferred_only_after_all_replicas_have_failed():

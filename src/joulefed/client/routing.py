@@ -28,7 +28,9 @@ INITIAL_EXTRA_STREAM_DELAY_S = 2.0  # Until the first notice.
 # Multiples of `OwnerNotice.reconnection_s`.
 EXTRA_STREAM_FACTOR = 2.0  # Before a failover's handshake, unless a write is overdue on an open stream.
 WRITE_RETRY_FACTOR = 0.2
+OUTAGE_READ_FACTOR = 3.0  # After all replicas have failed, a round's writers need that long to publish.
 FIRST_BACKUP_FACTOR = 4.0  # Before the backup stream of a gateway that has just started.
+OUTAGE_BACKUP_FACTOR = 15.0  # Before the backup stream after all replicas have failed: a round comes first.
 HANDSHAKE_BYTES = 1000  # At least this much is sent in each direction.
 
 
@@ -130,7 +132,10 @@ class Router:
         self.reconnection_s = notice.reconnection_s
         self._extra_stream_delay_s = EXTRA_STREAM_FACTOR * notice.reconnection_s
         self._postpone_first_checks(now_s)
-        is_forwarded = notice.answers_probe and self._has_outage() and not self._is_only_reading()
+        ends_outage = notice.answers_probe and self._has_outage()
+        is_forwarded = ends_outage and not self._is_only_reading()
+        if ends_outage:
+            self._postpone_backups(now_s)
         if notice.answers_probe:
             stream.answered_at_s, self._failed_at_s[replica] = now_s, -math.inf
             self._schedule_check(replica, now_s, HEALTHY_CHECK_INTERVAL_S)
@@ -163,7 +168,9 @@ class Router:
         primary = self._streams.get(self.primary)
         if primary and primary.notice:
             return 0.0
-        return self.reconnection_s * (1.0 if is_read else WRITE_RETRY_FACTOR)
+        if not is_read:
+            return self.reconnection_s * WRITE_RETRY_FACTOR
+        return self.reconnection_s * (OUTAGE_READ_FACTOR if self._has_outage() else 1.0)
 
     def prefer_owner(self, now_s: float) -> bool:
         """If all replicas have failed, make the last owner the primary. Return whether that is a change."""
@@ -325,6 +332,11 @@ class Router:
         for replica, check_at_s in self._check_at_s.items():
             if check_at_s == -math.inf:
                 self._schedule_check(replica, now_s, FIRST_BACKUP_FACTOR * self.reconnection_s)
+
+    def _postpone_backups(self, now_s: float) -> None:
+        due_s = now_s + self._jitter_factor * OUTAGE_BACKUP_FACTOR * self.reconnection_s
+        for replica, check_at_s in self._check_at_s.items():
+            self._check_at_s[replica] = max(check_at_s, due_s)
 
     def _schedule_check(
         self, replica: str, now_s: float, mean_delay_s: float = BACKUP_CHECK_INTERVAL_S
