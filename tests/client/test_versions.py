@@ -230,6 +230,17 @@ async def test_returning_dense_gateway_takes_the_smaller_of_steps_and_copy_in_sm
     assert dense_link.max_queue_delay_s < 2.0  # A receipt waits no longer, and a break loses no more.
 
 
+@pytest.mark.parametrize(("idle_s", "is_one_request"), [(60.0, True), (10.0, False)])
+async def test_returning_dense_gateway_with_an_idle_link_takes_several_steps_at_once(
+    dense_link, idle_s, is_one_request
+):
+    await dense_link.chain.publish_dense_versions(5)
+    dense_link.idle_s = idle_s
+    await dense_link.fetch_and_check(DENSE_BLOCKS, min_version=5)
+    assert (len(dense_link.request_sizes) == 1) == is_one_request
+    assert dense_link.urgencies == {False} or not is_one_request
+
+
 async def test_version_published_while_a_dense_gateway_catches_up_costs_one_step(dense_link):
     await dense_link.chain.publish_dense_versions(10)
     dense_link.idle_s = 0.0

@@ -10,7 +10,7 @@ import structlog
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from joulefed.client.fetch_window import FetchWindow, PendingRequest
+from joulefed.client.fetch_window import MAX_QUEUE_DELAY_S, FetchWindow, PendingRequest
 from joulefed.clock import Clock
 from joulefed.errors import InputError
 from joulefed.learning.blocks import (
@@ -79,11 +79,13 @@ class VersionFetcher:
         download = self._download_type(blocks, self._layout, min_version, held)
         tasks: set[asyncio.Task[None]] = set()
         self._window.start_fetch()
-        step_bytes = self._bound_dense_step(blocks, min_version, held, hold_s)
+        step_bytes = self._bound_dense_steps(blocks, min_version, held, hold_s)
         if hold_s > 0 or step_bytes:
             first = self._window.start_first_request(self._clock.get_time(), hold_s, step_bytes)
             rows = download.find_outdated_rows()
             request = download.build_request(rows, first.max_bytes)
+            if held and min_version > held.version + 1:
+                request = self._add_options(request, blocks)
             real_hold_s = min(hold_s / self._clock.time_scale, MAX_WATCH_TIMEOUT_S)
             await self._fetch_part(download, rows, replace(request, hold_s=real_hold_s), first)
         try:
@@ -97,11 +99,7 @@ class VersionFetcher:
                     if is_held and self._expects_chunks(blocks):  # Or a chunk would arrive twice.
                         count = extend_to_chunk_end(blocks[rows], count, self._layout)
                     rows = rows[:count]
-                    request = replace(
-                        download.build_request(rows, pending.max_bytes),
-                        is_urgent=not self._get_idle_time(),
-                        accepts_packed_values=len(blocks) == self._layout.block_count,
-                    )
+                    request = self._add_options(download.build_request(rows, pending.max_bytes), blocks)
                     tasks.add(asyncio.create_task(self._fetch_part(download, rows, request, pending)))
                 if not tasks:
                     return CachedModel(download.version, blocks, download.values, download.newest_id)
@@ -111,18 +109,24 @@ class VersionFetcher:
             for task in tasks:
                 task.cancel()
 
-    def _bound_dense_step(
+    def _add_options(self, request: FetchModel, blocks: Blocks) -> FetchModel:
+        is_dense = len(blocks) == self._layout.block_count
+        return replace(request, is_urgent=not self._get_idle_time(), accepts_packed_values=is_dense)
+
+    def _bound_dense_steps(
         self, blocks: Blocks, min_version: int, held: CachedModel | None, hold_s: float
     ) -> float:
-        """Return a size that covers the reply if it will be one step of the whole model, and otherwise 0.
+        """Return the size of a first request for steps of the whole model; 0 if a round needs the link.
 
-        That reply is the same for all gateways. It follows the round's end, when nothing else needs the link.
+        It covers one step, which is the same reply for all gateways, or about seven at 1 bit. If thousands of
+        returning gateways each probed their links with small requests, those would saturate the replicas.
         """
         if held is None or held.version_id == NO_VERSION_ID or len(held.blocks) < self._layout.block_count:
             return 0.0
-        is_after_round = hold_s > 0 or self._get_idle_time() > 0
-        expected_version = min_version + (hold_s > 0)
-        if is_after_round and expected_version == held.version + 1 and len(blocks) == len(held.blocks):
+        step_count = min_version + (hold_s > 0) - held.version
+        idle_s = self._get_idle_time()
+        is_link_free = (hold_s > 0 or idle_s > 0) if step_count == 1 else idle_s > MAX_QUEUE_DELAY_S
+        if is_link_free and step_count > 0 and len(blocks) == len(held.blocks):
             return DENSE_STEP_FRACTION * self._copy_block_bytes * len(blocks)
         return 0.0
 
