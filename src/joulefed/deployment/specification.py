@@ -57,9 +57,12 @@ def choose_partition_count(sensor_count: int, replica_count: int = 3, dense_para
     One process decodes a partition's batches, so a dense model gets several (journal/dense-coding.md).
     """
     count = math.ceil(sensor_count / SENSORS_PER_PARTITION)
-    if count_groups(replica_count):  # Each replica owns the same number.
-        owned_count = max(math.ceil(count / replica_count), MIN_PARTITIONS_PER_REPLICA)
-        return replica_count * min(owned_count, MAX_PARTITION_COUNT // replica_count)
+    if count_groups(replica_count):
+        # Each replica owns the same power of two, which divides evenly among its cores' processes.
+        owned_count = MIN_PARTITIONS_PER_REPLICA
+        while replica_count * owned_count < count and 2 * replica_count * owned_count <= MAX_PARTITION_COUNT:
+            owned_count *= 2
+        return replica_count * owned_count
     if sensor_count * dense_parameter_count >= MIN_SHARED_VALUE_COUNT:
         count = max(count, min(replica_count, 3))
     if replica_count > 3 and count > 1:
