@@ -78,6 +78,7 @@ Add any other new entry to a list below; `tests/test_docs.py` checks that.
 - [Overload](overload.md)
 - [Admission of batches and reports](upload-admission.md)
 - [Why a late dense round got later](late-dense-rounds.md)
+- [The final rounds at full size](final-rounds.md)
 - [When every gateway needs the cluster at once](reconnection-storms.md)
 - [A quiet cluster](quiet-cluster.md)
 - [The idle cluster's checks](idle-cpu.md)
