@@ -7,5 +7,5 @@ Status: fixed
 - **Cause:** readers ignore unknown fields, and the view that a backup stores had gained `added_models` without a new `format_version`.
 - **Fix:** the view has version 2. An earlier release refuses the cluster and its backups by name, and leaves the existing backup as it is.
 - **Rejected:** raising the version only for a cluster with added models. A pinned version, paged revocations and groups are unknown to the old release too.
-- **Cost:** the old `doctor` and certificate commands also read the view, so they need the upgrade too.
+- **Cost:** the old certificate commands also read the view, so they need the upgrade too. The old `doctor` warns, and leaves out the fleet.
 - **Test:** `tests/deployment/test_upgrade.py::test_gateway_of_0_4_0_and_sensors_of_0_1_0_train_on_the_upgraded_cluster`

@@ -61,6 +61,12 @@ async def has_current_stop_proof(cluster, name):
     return has_stop_proof(config, snapshot)
 
 
+async def wait_for_status_without_voters(config):
+    """Most commands ask only the voters that they know, and not every member as `wait_until_ready` does."""
+    async with OperatorClient(config, timeout_s=0.0) as client, asyncio.timeout(READY_TIMEOUT_S):
+        await retry_until_available(lambda: client.get_status(include_replicas=False))
+
+
 async def check_audit(cluster, round_count):
     report = await audit_cluster(cluster.client_config)
     assert (report.violations, report.recomputed_count) == ([], round_count)
@@ -193,6 +199,7 @@ async def test_groups_keep_every_update_through_failures_a_split_and_a_restore(t
         shutil.rmtree(config.data_directory)
         await asyncio.to_thread(restore_replica, config, tmp_path / "backup", is_alone=True)
         cluster.start_replica(STORAGE_ONLY_NAME)
+        await wait_for_status_without_voters(cluster.client_config)
         status = await operator.wait_until_ready(READY_TIMEOUT_S)
         assert status.owners == [STORAGE_ONLY_NAME] * 2 * PARTITION_COUNT
         assert operator.membership.removed_names == ZONES.keys() - {STORAGE_ONLY_NAME}

@@ -188,10 +188,17 @@ class OperatorClient(AsyncClosable):
             if time.monotonic() >= deadline_s:
                 if reply := await attempts.wait_for_remaining():
                     return reply
+                await self._require_current_voters()
                 raise UnavailableError(f"no replica answered: {'; '.join(attempts.causes.values())}")
             if self.membership.select_names(MemberState.REGISTERED):
                 await self.get_replicas()  # They may have joined since, and then have a newer list.
             await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _require_current_voters(self) -> None:
+        """Raise OutdatedMembershipError if any member has a newer list, as one that was restored alone."""
+        known = self.membership
+        if known.groups and (await self.get_membership()).generation > known.generation:
+            raise OutdatedMembershipError(self.membership)
 
     async def get_status(self, include_replicas: bool = True) -> ClusterStatus:
         status = await self.call_endpoint(endpoints.STATUS, Parameters())
