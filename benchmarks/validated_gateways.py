@@ -1,6 +1,8 @@
 """A custom trainer on one replica and real gateway daemons, each with ten plots. Requires PyTorch.
 
-It reads every gateway's forecast in every period, and prints the test loss of each version that one showed.
+It reads every gateway's forecast in every period, and prints the test loss of the versions that they showed.
+It also fine-tunes each version again as its gateway did, and prints the test loss of those weights on that
+gateway's farm, and how far their risks are from those that the gateway showed.
 """
 
 import argparse
@@ -10,6 +12,7 @@ import os
 import tempfile
 from contextlib import ExitStack
 from pathlib import Path
+from typing import NamedTuple
 
 import aiohttp
 import numpy as np
@@ -17,9 +20,12 @@ from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
+from joulefed.client.versions import CachedModel
 from joulefed.deployment.local import LocalCluster
 from joulefed.deployment.ports import reserve_ports
 from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.forecast.evidence import collect_evidence, fit_model
+from joulefed.gateway.forecast.fine_tuning import FineTuner
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.isolation.loading import load_trainer
@@ -29,6 +35,11 @@ from joulefed.protocol.settings import ModelSettings, RoundSettings
 from load.daemons import build_gateway_config, run_gateway
 from quality.federation import EXAMPLE_DIRECTORY, create_trainer
 from quality.synthetic_farms import HISTORY_DAY_COUNT, TEST_DAYS, Farm, generate_farms
+
+
+class ShownForecast(NamedTuple):
+    version: int
+    risks: dict[str, float | None]  # By plot id.
 
 
 def import_farm(config: GatewayConfig, farm: Farm) -> None:
@@ -62,12 +73,50 @@ def compute_test_loss(model: ModelSettings, weights: Values, farms: list[Farm], 
     return float(-np.mean(risks * np.log(predictions) + (1 - risks) * np.log1p(-predictions)))
 
 
-async def read_forecast_versions(session: aiohttp.ClientSession, ports: list[int]) -> list[int | None]:
-    async def read_version(port: int) -> int | None:
-        async with session.get(f"http://127.0.0.1:{port}/forecast.json") as response:
-            return (await response.json())["model_version"]
+def fine_tune_version(config: GatewayConfig, version: int, weights: Values) -> Values:
+    """Return the weights of the gateway's forecast, from its stores."""
+    trainer = load_trainer(config.model)
+    directory = config.data_directory
+    with (
+        FarmStore(directory) as store,
+        ReadingsStore(directory, trainer.channel_names, config.readings_quota_bytes) as readings,
+    ):
+        evidence = collect_evidence(trainer, store.list_sensors(), store, readings, {})
+    model = CachedModel(version, np.arange(len(weights), dtype=np.uint32), weights)
+    fitted = fit_model(trainer, model, evidence)
+    return FineTuner(config.default_model).fine_tune_fit(trainer, fitted, evidence).model.values
 
-    return await asyncio.gather(*map(read_version, ports))
+
+def score_forecasts(
+    config: GatewayConfig,
+    farm: Farm,
+    forecasts: list[ShownForecast],
+    versions: dict[int, Values],
+    test_days: slice,
+) -> tuple[list[float], float]:
+    """Return the test loss of each of one farm's `forecasts`, and the largest error of a recomputed risk."""
+    trainer = load_trainer(config.model)
+    losses = {}
+    errors = [0.0]
+    for version, risks in {item.version: item.risks for item in forecasts}.items():
+        weights = fine_tune_version(config, version, versions[version])
+        losses[version] = compute_test_loss(config.model, weights, [farm], test_days)
+        model_slice = ModelSlice(np.arange(len(weights), dtype=np.uint32), weights)
+        for plot in farm.plots:
+            if (risk := risks.get(plot.plot_id)) is not None:
+                (expected,) = trainer.predict_values(model_slice, plot.readings, plot.readings.times_s[-1:])
+                errors.append(abs(risk - float(expected)))
+    return [losses[item.version] for item in forecasts], max(errors)
+
+
+async def read_forecasts(session: aiohttp.ClientSession, ports: list[int]) -> list[ShownForecast]:
+    async def read_forecast(port: int) -> ShownForecast:
+        async with session.get(f"http://127.0.0.1:{port}/forecast.json") as response:
+            forecast = await response.json()
+        risks = {plot["plot_id"]: plot["risk"] for plot in forecast["plots"]}
+        return ShownForecast(forecast["model_version"] or 0, risks)
+
+    return await asyncio.gather(*map(read_forecast, ports))
 
 
 async def run_fleet(
@@ -84,6 +133,7 @@ async def run_fleet(
         )
         cluster.start()
         ports = [stack.enter_context(reserve_ports("127.0.0.1")) for _ in farms]
+        configs = []
         for farm, port in zip(farms, ports, strict=True):
             config = build_gateway_config(
                 cluster,
@@ -94,30 +144,35 @@ async def run_fleet(
                 job_cpu_s=period_s / 10,
                 update_signal_ratio=options.signal_ratio,
             )
+            configs.append(config)
             import_farm(config, farm)
             stack.enter_context(run_gateway(replace(config, forecast_port=port)))
         async with OperatorClient(cluster.client_config) as operator, aiohttp.ClientSession() as session:
             await operator.wait_until_ready()
             while (await operator.get_status()).sensor_count < sum(len(farm.plots) for farm in farms):
                 await asyncio.sleep(1)
-            await read_forecast_versions(session, ports)  # It starts each trainer's process.
+            await read_forecasts(session, ports)  # It starts each trainer's process.
             await operator.resume(period_s)
             shown = []
             start_s = asyncio.get_running_loop().time()
             for period in range(options.periods):
                 await asyncio.sleep(start_s + (period + 1.9) * period_s - asyncio.get_running_loop().time())
-                shown.append(await read_forecast_versions(session, ports))
+                shown.append(await read_forecasts(session, ports))
             status = await operator.pause()
             rounds = await operator.list_rounds(1000)
-            losses = {
-                version: round(
-                    compute_test_loss(model, (await operator.fetch_model(version))[1], farms, test_days), 4
-                )
-                for version in sorted(
-                    {status.model_version, *(version or 0 for row in shown for version in row)}
-                )
+            versions = np.array([[item.version for item in row] for row in shown])
+            weights = {
+                version: (await operator.fetch_model(version))[1]
+                for version in {status.model_version, *versions.ravel().tolist()}
             }
-        versions = np.array([[version or 0 for version in row] for row in shown])
+        losses = {
+            key: round(compute_test_loss(model, item, farms, test_days), 4) for key, item in weights.items()
+        }
+        scores = [
+            score_forecasts(config, farm, [row[index] for row in shown], weights, test_days)
+            for index, (config, farm) in enumerate(zip(configs, farms, strict=True))
+        ]
+        farm_losses, risk_errors = zip(*scores, strict=True)
         result = {
             "round_count": sum(item.kind == "training" for item in rounds),
             "abandoned_count": sum(item.abandon_reason is not None for item in rounds),
@@ -125,9 +180,11 @@ async def run_fleet(
             "is_resting": status.training.is_resting,
             "has_version_fallen": bool((np.diff(versions, axis=0) < 0).any()),
             "newest_loss": losses[status.model_version],
-            "worst_forecast_loss_by_period": [
+            "worst_version_loss_by_period": [
                 max(losses[version] for version in row) for row in versions.tolist()
             ],
+            "mean_forecast_loss_by_period": np.mean(farm_losses, axis=0).round(4).tolist(),
+            "max_recomputed_risk_error": max(risk_errors),
             "audit_violations": (await audit_cluster(cluster.client_config)).violations,
         }
         print(json.dumps(vars(options) | result))
