@@ -84,7 +84,7 @@ def fine_tune_version(config: GatewayConfig, version: int, weights: Values) -> V
         evidence = collect_evidence(trainer, store.list_sensors(), store, readings, {})
     model = CachedModel(version, np.arange(len(weights), dtype=np.uint32), weights)
     fitted = fit_model(trainer, model, evidence)
-    return FineTuner(config.default_model).fine_tune_fit(trainer, fitted, evidence).model.values
+    return FineTuner(config, config.default_model).fine_tune_fit(trainer, fitted, evidence).model.values
 
 
 def score_forecasts(

@@ -1,9 +1,10 @@
 """A simulated week of the example network, with the product's validation and resting. Requires PyTorch.
 
 There are 96 periods a day, and one new label per plot and day. It prints the test loss of the forecast's
-version, as a percentage above central training on all of the week's labels. With --defaults, batches, steps
-and scores have the product's default noise and coding, and each farm checks the best version. It then also
-prints that of the forecasts, which each farm fine-tunes, after 6 hours, 1 day and 7 days.
+version, as a percentage above central training on all of the week's labels. It also prints that of the farms'
+fine-tuned forecasts: after 6 hours, 1 day and 7 days, and with up to ten farms at each new best version in
+between. With --defaults, batches, steps and scores have the product's default noise and coding, and each farm
+checks the best version.
 """
 
 import argparse
@@ -39,6 +40,7 @@ from quality.memory_ledger import MemoryLedger
 from quality.synthetic_farms import HISTORY_DAY_COUNT, Farm, Plot, generate_farms, list_evidence
 
 DAY_COUNT = 7
+SMALL_FARM_COUNT = 10
 
 
 class Period(NamedTuple):
@@ -62,12 +64,13 @@ class ValidatedFederation(Federation):
         return split_history(farm.farm_id, super().get_training_labels(farm, plot))[0]
 
     def simulate_week(self, history_day_count: int, periods_per_day: int) -> list[Period]:
+        fine_tuned_periods = (periods_per_day // 4, periods_per_day - 1, DAY_COUNT * periods_per_day - 1)
         state = TrainingState()
         version = 0
         versions = {version: self.trainer.initialize_weights()}
         test_losses: dict[int, Floats] = {}  # By farm.
         periods = []
-        fine_tuned_periods = (periods_per_day // 4, periods_per_day - 1, DAY_COUNT * periods_per_day - 1)
+        best_weights: dict[int, Values] = {}
         for day in range(DAY_COUNT):
             self.known_days = slice(HISTORY_DAY_COUNT - history_day_count, HISTORY_DAY_COUNT + day + 1)
             examples = [self._collect_held_out_examples(farm) for farm in self.farms]
@@ -94,12 +97,20 @@ class ValidatedFederation(Federation):
                     state = replace(state, last_copy=(version, state.best_version))
                     state = validation.record_revert(state, figures, self.settings, version)
                 best_version = version if state.served_version is None else state.served_version
+                is_fine_tuned = period in fine_tuned_periods
                 if best_version not in test_losses:
+                    if len(self.farms) <= SMALL_FARM_COUNT and period > fine_tuned_periods[0]:
+                        is_fine_tuned |= best_version != version or not state.is_resting  # Not a revert.
+                    best_weights[best_version] = versions[best_version]
                     test_losses[best_version] = self._compute_test_losses(versions[best_version])
                     forecast_versions = self.choose_forecast_versions(best_version, versions[best_version])
                 forecast_losses = [test_losses[key][index] for index, key in enumerate(forecast_versions)]
                 losses = (test_losses[best_version].mean(), np.mean(forecast_losses))
-                fine_tuned_loss = self.compute_fine_tuned_loss() if period in fine_tuned_periods else None
+                fine_tuned_loss = None
+                if is_fine_tuned:
+                    fine_tuned_loss = self._compute_fine_tuned_loss(
+                        list(map(best_weights.get, forecast_versions))
+                    )
                 periods.append(Period(not state.is_resting, *losses, fine_tuned_loss))
                 if not state.is_resting:
                     versions[version + 1] = self.run_round(versions[version], period + 1)
@@ -115,9 +126,15 @@ class ValidatedFederation(Federation):
         """Return each farm's, given the fleet's new choice."""
         return [best_version] * len(self.farms)
 
-    def compute_fine_tuned_loss(self) -> float | None:
-        """Return the test loss of the farms' forecasts, if they differ from their versions."""
-        return None
+    def _compute_fine_tuned_loss(self, farm_weights: list[Values]) -> float:
+        blocks = np.arange(self.trainer.layout.block_count, dtype=np.uint32)
+        losses = []
+        for index, farm in enumerate(self.farms):
+            model = CachedModel(0, blocks, farm_weights[index])
+            evidence = list_evidence(farm, blocks, self.known_days)
+            weights = fine_tune_model(self.trainer, model, evidence, farm.farm_id).values
+            losses.append(self._compute_test_losses(weights)[index])
+        return float(np.mean(losses))
 
     def _collect_held_out_examples(self, farm: Farm) -> Examples:
         inputs = []
@@ -167,7 +184,6 @@ class DefaultFederation(ValidatedFederation):
             for store in self._stores.values()
         ]
         self._forecast_versions = [0] * len(self.farms)
-        self._forecast_weights = [self.trainer.initialize_weights()] * len(self.farms)
         self._averages: dict[str, UpdateAverage] = {}  # By farm id.
         self._reference_losses = [math.inf] * len(self.farms)
         self._true_examples = [self._collect_true_examples(farm) for farm in self.farms]
@@ -229,19 +245,8 @@ class DefaultFederation(ValidatedFederation):
             loss = float(torch.nn.functional.binary_cross_entropy(risks, labels[:, days].flatten()))
             if loss <= (1 + MAX_LOSS_INCREASE) * self._reference_losses[index]:
                 self._forecast_versions[index] = best_version
-                self._forecast_weights[index] = weights
                 self._reference_losses[index] = min(loss, self._reference_losses[index])
         return self._forecast_versions.copy()
-
-    def compute_fine_tuned_loss(self) -> float:
-        blocks = self._table.all_blocks
-        losses = []
-        for index, farm in enumerate(self.farms):
-            model = CachedModel(0, blocks, self._forecast_weights[index])
-            evidence = list_evidence(farm, blocks, self.known_days)
-            weights = fine_tune_model(self.trainer, model, evidence, farm.farm_id).values
-            losses.append(self._compute_test_losses(weights)[index])
-        return float(np.mean(losses))
 
     @staticmethod
     def _collect_true_examples(farm: Farm) -> tuple[torch.Tensor, torch.Tensor]:

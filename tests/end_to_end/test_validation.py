@@ -42,7 +42,7 @@ SETTINGS = RoundSettings(
 
 
 class Farm:
-    """A gateway with one MQTT sensor, which has opted out of all noise."""
+    """A gateway with one MQTT sensor, which adds no noise, and whose forecast has the version's weights."""
 
     def __init__(self, cluster, farm_id):
         self.config = GatewayConfig(
@@ -55,6 +55,7 @@ class Farm:
             job_cpu_s=0.01,
             label_epsilon=math.inf,
             update_signal_ratio=math.inf,
+            forecast_fine_tuning=False,
         )
         self.copy_count = 0  # Of the fetch replies with whole blocks.
         self.shown_versions = []

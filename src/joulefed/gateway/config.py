@@ -114,6 +114,7 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
         "update_batch_count",
         "farm_gateway_count",
         "forecast_metrics",
+        "forecast_fine_tuning",
     )
 
     farm_id: Name
@@ -149,6 +150,7 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     # Puts each plot's risk into /metrics. Off by default, because metrics may leave the farm.
     # Set it if the farm runs its own Prometheus (journal/several-models-on-a-gateway.md).
     forecast_metrics: bool = False
+    forecast_fine_tuning: bool = True  # Of a custom model, on the farm's true labels.
     # Serves /metrics alone. Off by default, because `forecast_port` serves it too. Set it for a Prometheus
     # outside the farm, which must not read the forecast (journal/model-quality.md).
     metrics_port: Port | None = None

@@ -17,7 +17,7 @@ from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.learning.held_out import find_held_out_rows
 from joulefed.learning.series import MAX_OBSERVATION_COUNT, Observations
 from joulefed.learning.trainer import TrainedSlice, TrainerError
-from tests.support.gateway_farm import START_S, create_readings
+from tests.support.gateway_farm import MODEL, START_S, create_readings
 from tests.support.guide_shell import REPOSITORY
 from tests.support.linear_trainer import LINEAR_MODEL, LinearTrainer, build_features
 
@@ -25,7 +25,7 @@ READINGS = create_readings(24 * 100)
 TIMES_S = START_S + 86400 * np.arange(8, 98)
 TRUE_WEIGHTS = (0.5, 0.25)
 LABELS = (build_features(READINGS, TIMES_S) @ TRUE_WEIGHTS).astype(np.float32)
-CONFIG = SimpleNamespace(farm_id="farm", adds_noise=True)
+CONFIGS = (SimpleNamespace(farm_id="farm", forecast_fine_tuning=True), SimpleNamespace(settings=LINEAR_MODEL))
 
 
 @pytest.fixture
@@ -93,11 +93,11 @@ def test_version_is_served_as_it_is_if_training_fails(trainer, train_slice):
     trainer.train_slice = train_slice
     evidence = create_evidence(labels=LABELS[:4])  # No day is held out.
     fitted = fit_model(trainer, create_model(), evidence)
-    assert FineTuner(CONFIG).fine_tune_fit(trainer, fitted, evidence) is fitted
+    assert FineTuner(*CONFIGS).fine_tune_fit(trainer, fitted, evidence) is fitted
 
 
 def test_training_is_repeated_only_for_a_new_version_or_new_labels_or_after_an_error(trainer):
-    tuner = FineTuner(CONFIG)
+    tuner = FineTuner(*CONFIGS)
     trainer.train_slice = Mock(wraps=trainer.train_slice)
 
     def has_trained(version, evidence, error=None):
@@ -116,8 +116,16 @@ def test_training_is_repeated_only_for_a_new_version_or_new_labels_or_after_an_e
     assert has_trained(2, create_evidence(labels=LABELS[:-1]))
 
 
-@pytest.mark.parametrize("settings", [{}, {"update_signal_ratio": math.inf}], ids=["noise", "no_noise"])
-async def test_forecast_and_prediction_are_fine_tuned_only_with_noise(farm, monkeypatch, tmp_path, settings):
+def test_built_in_model_is_not_fine_tuned(trainer):
+    evidence = create_evidence()
+    fitted = fit_model(trainer, create_model(), evidence)
+    tuner = FineTuner(CONFIGS[0], SimpleNamespace(settings=MODEL))
+    assert tuner.fine_tune_fit(trainer, fitted, evidence) is fitted
+
+
+@pytest.mark.parametrize("settings", [{}, {"forecast_fine_tuning": False}], ids=["default", "off"])
+@pytest.mark.usefixtures("trainer")
+async def test_forecast_and_prediction_are_fine_tuned_by_default(farm, monkeypatch, tmp_path, settings):
     monkeypatch.setenv("PYTHONPATH", str(REPOSITORY), prepend=os.pathsep)
     with FarmStore(farm.directory / "gateway") as store:
         store.add_observations(("plot", *row) for row in zip(TIMES_S, LABELS, strict=True))

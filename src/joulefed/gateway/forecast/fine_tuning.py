@@ -1,4 +1,4 @@
-"""Trains a version further on the farm's true observations, for the farm's own forecast.
+"""Trains a custom model's version further on the farm's true observations, for the farm's own forecast.
 
 Through noised batches, a version learns little from a small fleet (journal/fine-tuning.md). The weights that
 this module computes never leave the gateway, so they need neither noise nor randomized labels.
@@ -17,7 +17,7 @@ import structlog
 
 from joulefed.client.versions import CachedModel
 from joulefed.errors import InputError
-from joulefed.gateway.config import ModelConfig
+from joulefed.gateway.config import GatewayConfig, ModelConfig
 from joulefed.gateway.forecast.evidence import FittedModel, SensorEvidence, find_forecast_slice, fit_model
 from joulefed.gateway.forecast.fit_cache import compute_fit_digest
 from joulefed.gateway.forecast.guard import choose_better_model
@@ -42,21 +42,23 @@ logger = structlog.get_logger()
 class FineTuner:
     """For one model. It keeps its last result, which changes only with the version or the evidence."""
 
-    def __init__(self, config: ModelConfig) -> None:
-        self._config = config
+    def __init__(self, gateway: GatewayConfig, model: ModelConfig) -> None:
+        # The built-in model has corrections instead.
+        self._is_enabled = gateway.forecast_fine_tuning and model.settings.is_validated
+        self._farm_id = gateway.farm_id
         self._digest = b""
         self._result: FittedModel | None = None
 
     def fine_tune_fit(
         self, trainer: Trainer, fitted: FittedModel, evidence: Sequence[SensorEvidence]
     ) -> FittedModel:
-        """Return `fitted` itself without noise, if the trainer fails, or if the result is worse."""
-        if not self._config.adds_noise:
+        """Return `fitted` itself if fine-tuning is off, if the trainer fails, or if the result is worse."""
+        if not self._is_enabled:
             return fitted
         digest = compute_fit_digest(fitted.model, evidence)
         if self._result is None or digest != self._digest:
             try:
-                model = fine_tune_model(trainer, fitted.model, evidence, self._config.farm_id)
+                model = fine_tune_model(trainer, fitted.model, evidence, self._farm_id)
             except Exception as error:  # The next call repeats it, since the failure may be transient.
                 logger.warning("fine_tuning_failed", error=describe_failure(error))
                 return fitted

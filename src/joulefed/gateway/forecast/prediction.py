@@ -125,7 +125,7 @@ class Predictor:
             raise JoulefedError(f"the gateway has not yet fetched version {self._selection.served_version}")
         self._fitted, _ = choose_version(trainer, evidence, previous, self._fitted.model, self._selection)
         if may_keep_older:
-            self._fitted = FineTuner(model).fine_tune_fit(trainer, self._fitted, evidence)
+            self._fitted = FineTuner(gateway, model).fine_tune_fit(trainer, self._fitted, evidence)
 
     def compute_forecast(self) -> Forecast:
         model, corrections, _, _, correction_errors, version_error = self._fitted

@@ -48,7 +48,7 @@ class ServedModel:
             self._min_version = None if is_file_copy(self._identity_path) else 0
         self._lock = asyncio.Lock()
         self._fits = FitCache()
-        self._tuner = FineTuner(self._runner.config)
+        self._tuner = FineTuner(config, self._runner.config)
         self._windows = WindowCache()
         # The inputs of `_fitted`.
         self._newest: CachedModel | None = None
