@@ -26,11 +26,20 @@ SENSOR = np.array([0])
 
 
 def send_report(
-    ledger, sender=0, connection=1, sensors=(), releases=(), hand_over_j=None, now_s=0.0, **columns
+    ledger,
+    sender=0,
+    connection=1,
+    sensors=(),
+    releases=(),
+    hand_over_j=None,
+    now_s=0.0,
+    hand_over_gateway=None,
+    **columns,
 ):
     rows = build_reports(sensors, **columns)
+    gateway = sender if hand_over_gateway is None else hand_over_gateway
     hand_overs = build_records(
-        HAND_OVER_DTYPE, int(bool(hand_over_j)), mode=Mode.OFFLOAD, gateway=sender, estimated_j=hand_over_j
+        HAND_OVER_DTYPE, int(bool(hand_over_j)), mode=Mode.OFFLOAD, gateway=gateway, estimated_j=hand_over_j
     )
     senders, numbers = np.array([sender]), np.array([connection << 32 | 1])
     parts = (senders, senders >= 0, hand_overs, np.array(releases, np.int64), numbers)
@@ -198,6 +207,17 @@ def test_update_may_be_for_any_offered_model_until_the_hand_over(ledger):
         assert ledger.count_model_jobs()[:2].tolist() == [0, 1]
     send_report(ledger, 0, hand_over_j=0.5)
     assert ledger.find_jobs_at(sensors, sensors, indexes).tolist() == [True, False, False]
+
+
+def test_update_of_a_sibling_may_be_for_the_model_that_it_was_told_before_the_hand_over(ledger):
+    models = (ModelQuota(0, 1), ModelQuota(1, 1))
+    ledger.open_round(RoundSpec(2, 0.0, 2, RoundSettings(quorum=1), None, models))
+    send_report(ledger, 0)
+    commit_offer(ledger, gateway=1)
+    commit_offer(ledger, gateway=1, model=1)
+    send_report(ledger, 0, hand_over_j=0.5, hand_over_gateway=1)
+    has_jobs = ledger.find_jobs_at(np.zeros(3, np.int64), np.ones(3, np.int64), np.arange(3))
+    assert has_jobs.tolist() == [True, True, False]
 
 
 def test_update_that_overtakes_its_hand_over_leaves_a_job_that_was_committed(ledger):

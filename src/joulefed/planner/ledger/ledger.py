@@ -624,7 +624,9 @@ class Ledger:
         jobs.write_records(sensors, rows)
         is_resolved = self.charges.resolver[sensors] >= 0
         self._change_charges(sensors[is_resolved], costs_j[is_resolved])
-        jobs.write_rows(sensors[is_resolved], model_bits=1 << rows["model"][is_resolved])
+        # A sibling that runs the job may already have been told the model of a later offer.
+        is_known = is_resolved & (self.charges.resolver[sensors] == rows["gateway"])
+        jobs.write_rows(sensors[is_known], model_bits=1 << rows["model"][is_known])
         self.charges.write_rows(sensors, resolver=-1)
         # A limit from the recorded report may exceed the priced one. `repeat_jobs` then raises the price.
         stated_bytes = rows["upload_limit_bytes"]
