@@ -64,6 +64,7 @@ async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tm
         operator_config = load_client_config(machines.copy_bundle("clients/operator/client.toml"))
         gateway_config = load_client_config(machines.copy_bundle("gateways/farm/g/gateway.toml"))
         operator = await stack.enter_async_context(OperatorClient(operator_config, timeout_s=60.0))
+        await operator.wait_until_ready()  # After a slow start, a pilot admits no gateway before this.
         gateway = await stack.enter_async_context(GatewayClient(gateway_config, "farm"))
         await declare_gateway(gateway)
         await gateway.send_request(build_check_ins(SENSOR_IDS))

@@ -27,6 +27,7 @@ from joulefed.tls import create_client_context
 from tests.support.live_cluster import (
     SENSOR_IDS,
     connect_gateway,
+    connect_without_operator,
     create_cluster,
     declare_gateway,
     publish_round,
@@ -116,6 +117,7 @@ async def test_pilot_grows_only_once_no_gateway_would_trust_its_snapshot(tmp_pat
         add_replica = partial(machines.run_command, "replica", "add", machines.reserve_address())
         config = load_client_config(machines.copy_bundle("clients/operator/client.toml"))
         operator = await stack.enter_async_context(OperatorClient(config, TIMEOUT_S))
+        await operator.wait_until_ready()  # After a slow start, a pilot admits no gateway before this.
 
         gateway_config = await enroll_gateway(machines)
         gateway = await stack.enter_async_context(GatewayClient(gateway_config, "farm"))
@@ -195,7 +197,7 @@ async def test_restarted_pilot_admits_a_new_gateway_only_after_a_witness(tmp_pat
         async def restart_beside_new_gateway(farm_id):
             cluster.kill_replica("replica-1")
             cluster.start()
-            connection = asyncio.create_task(connect_gateway(cluster, farm_id))
+            connection = asyncio.create_task(connect_without_operator(cluster, farm_id))
             await wait_until(
                 lambda: connection.done() or farm_id in cluster.get_log_path("replica-1").read_text()
             )

@@ -16,7 +16,8 @@ import structlog.testing
 
 from joulefed.cli.commands.gateway_run import _run_gateway
 from joulefed.client.gateway import GatewayClient
-from joulefed.config import load_config
+from joulefed.client.operator import OperatorClient
+from joulefed.config import ClientConfig, load_config
 from joulefed.deployment.ports import reserve_ports
 from joulefed.gateway.config import GatewayConfig
 from joulefed.protocol.codec import encode_message
@@ -59,12 +60,14 @@ class Pilot(AsyncExitStack):
     def import_observations(self, rows):
         self.import_rows(("gateway", "observations", "import"), [("plot_id", "time", "value"), *rows])
 
-    def start_daemons(self):
+    async def start_daemons(self):
         command = [sys.executable, "-m", "joulefed", "coordinator", "run", "--config", REPLICA]
         self.callback(self.enter_context(subprocess.Popen(command)).terminate)
         self._gateway = asyncio.create_task(_run_gateway(load_config(GATEWAY, GatewayConfig)))
         self.push_async_callback(asyncio.wait, [self._gateway])
         self.callback(self._gateway.cancel)
+        async with OperatorClient(load_config(OPERATOR, ClientConfig)) as operator:
+            await operator.wait_until_ready()  # After a slow start, a pilot admits no gateway before this.
 
     async def wait_for_risks(self):
         """Return each plot's risk, once all are fresh and from a trained version."""
@@ -129,7 +132,7 @@ async def test_farm_of_mqtt_sensors_trains_and_keeps_its_readings(pilot, tmp_pat
     ]
     GATEWAY.write_text(f"{GATEWAY.read_text()}\n[mqtt]\nport = {pilot.broker_port}\nfields = {fields}\n")
     with Broker(tmp_path, pilot.broker_port) as broker, structlog.testing.capture_logs() as events:
-        pilot.start_daemons()
+        await pilot.start_daemons()
         await wait_until(lambda: any(event["event"] == "mqtt_subscribed" for event in events))
         await asyncio.to_thread(broker.publish_messages, build_uplinks(now_s))
         risks = await pilot.wait_for_risks()
@@ -166,7 +169,7 @@ async def test_named_tensors_train_and_are_exported_with_their_names_and_shapes(
     pilot.import_observations(
         (plot_id, *row) for plot_id in PLOTS.values() for row in zip(times_s, targets, strict=True)
     )
-    pilot.start_daemons()
+    await pilot.start_daemons()
     await pilot.wait_for_risks()
 
     async def export_tensors(*options):

@@ -231,6 +231,8 @@ class Harness:
         """Start the replicas and the fleet, and open each round as soon as the previous one has ended."""
         self.cluster.start()
         await self.wait_until_ready(*self.replicas)
+        if len(self.replicas) < 3:  # After a slow start, these admit no gateway before an operator's request.
+            await retry_until_available(self.operator.get_status)
         await self.fleet.start()
         self.fleet.context.start_task(self._open_rounds())
         self.fleet.context.start_task(self._restart_exited_replicas())

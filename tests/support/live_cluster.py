@@ -5,11 +5,13 @@ import asyncio
 from msgspec.structs import replace
 
 from joulefed.client.gateway import GatewayClient, RequestRejectedError
+from joulefed.client.operator import OperatorClient
 from joulefed.deployment.local import LocalCluster
 from joulefed.protocol.messages import Declare, WatchRound
 from joulefed.protocol.outcomes import ErrorCode, LabelPolicy, Mode, RoundPhase
 from joulefed.protocol.settings import RoundSettings
 from tests.support.messages import CONNECT, GATEWAY_PROFILE, MODEL, build_check_ins, build_constant_batch
+from tests.support.waiting import TIMEOUT_S
 
 SENSOR_IDS = ["s0", "s1", "s2", "s3"]
 # Seven times a power of two, so that a 4-bit step is exact with every seed. A step of 0.25 is rounded down
@@ -42,6 +44,13 @@ async def declare_gateway(gateway, label_policy=LabelPolicy.RANDOMIZED, connect=
 
 
 async def connect_gateway(cluster, farm_id="farm", label_policy=LabelPolicy.RANDOMIZED):
+    if len(cluster.replica_configs) == 1:  # After a slow start, a pilot admits no gateway before an operator.
+        async with OperatorClient(cluster.client_config, TIMEOUT_S) as operator:
+            await operator.get_status(include_replicas=False)
+    return await connect_without_operator(cluster, farm_id, label_policy)
+
+
+async def connect_without_operator(cluster, farm_id, label_policy=LabelPolicy.RANDOMIZED):
     gateway = GatewayClient(cluster.issue_gateway_config(farm_id, "g"), farm_id)
     await declare_gateway(gateway, label_policy)
     await gateway.send_request(build_check_ins(SENSOR_IDS))
