@@ -205,6 +205,8 @@ async def test_model_whose_jobs_fail_is_suspended_and_tried_again(farm, set_mode
     assert not any(b"secret" in encode_message(request) for request in farm.coordinator.requests)
     farm.coordinator.update_status(round_id=3)
     await wait_until_trainable(farm, 1)
+    assert await run_offload(farm, "a", 1, round_id=3) is JobState.INVALID_UPDATE
+    await wait_for_fault(farm, 1, ModelFault.JOBS_FAILING)
 
 
 @pytest.mark.parametrize(

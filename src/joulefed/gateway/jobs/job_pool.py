@@ -69,8 +69,9 @@ class JobPool:
     def __post_init__(self) -> None:
         self.rounds = self.view.rounds
 
-    def clear_failures(self) -> None:
-        self._failure_count = 0
+    def allow_retry(self) -> None:
+        """End the fault until the next job fails. A small quorum may bring only one job in a round."""
+        self._failure_count = min(self._failure_count, MIN_REPORTED_FAILURE_COUNT - 1)
 
     def count_unfinished_jobs(self, round_id: int) -> int:
         return self._unfinished_count if round_id == self._round_id else 0

@@ -251,7 +251,7 @@ class ModelSet:
             error = ModelFaultError(fault, str(runner.jobs.last_error))
             self._record_error(runner.config.name, runner.declared, error)
             await rounds.wait_for_round_after(rounds.status.round_id + round_count - 1)
-            runner.jobs.clear_failures()
+            runner.jobs.allow_retry()
             self._clear_error(runner)
             round_count = min(2 * round_count, MAX_SUSPENDED_ROUND_COUNT)
 
