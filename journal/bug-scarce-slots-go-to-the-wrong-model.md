@@ -17,12 +17,13 @@ Status: fixed
 
   | after | trials' versions, two partitions, of 12 | added models abandoned on real processes, about 25 rounds a run |
   | --- | --- | --- |
-  | neither | 5 | 15 of 67 |
+  | none | 5 | 15 of 67, three of them with the priority of `default` |
   | 1 | 10 | |
   | 1 and 2, counted by free slots | 12, with up to 4 slots for `default` | 11 of 42 |
   | all three, first version | 12, with none for `default` | 1 of 86 |
   | all three, as built | the same | 7 of 80, all of a lower priority |
 
+  Each cell is one run, and the scripted gateways change their capacities at random, so the runs differ by more than the last two rows do.
   Twelve simulated fleets like the schedules', short of energy, abandon 23 of 240 model rounds instead of 38, and take 55 s instead of 58. Nineteen of the 23 are in three fleets whose added quorums need about all of their sensors.
   `hulda_four_models` (8 periods) and a twentieth of `platform_four_models` (6) give the same figures to every digit. With one model, none of this code runs.
 - **What failed first:**
@@ -31,5 +32,7 @@ Status: fixed
   - The partitions' shares of the missing updates added up to 0.58, because each saw older counts of the other. Shares of the jobs so far and the possible ones together add up to 1.
   - Needs that were all rounded up exceeded a partition's slots, so the last model got one too few.
   - Strict priority let `default`, which had other sensors, take the lower priorities' offers: 16 of 53 abandoned. Priority now decides only between models that need the same sensors.
-- **Limit:** A model is still abandoned if it loses more jobs than its sensors can replace, or if a model that precedes it needs them. The planner's reference says so.
+  - A ratio of 2.2 instead of 1.5, and an exact count by farm of what a reservation takes from the other model, each gave 21 of 240 in the simulator. The count gave 10 of 56 on real processes. Neither was kept.
+- **Limit:** A model is still abandoned if it loses more jobs than its sensors can replace. And a lower priority gets nothing while the forecast has too few sensors for it and the others' margins.
+  In the one remaining case that was traced, such a model had no offer in the first plan, and its slots were spent when more sensors turned out to have energy. To keep them would risk the higher priority's quorum.
 - **Test:** `tests/planner/test_models.py::test_two_of_three_trials_publish_on_a_farm_that_can_supply_only_two`, and the two after it

@@ -82,4 +82,10 @@ Three limits were known, and testing them with two partitions showed two more. T
 ## Open
 
 - Priority is applied within a round only.
-- A gateway sends further batches for the jobs that end after a third of the deadline.
+- A gateway sends further batches for the jobs that end after a third of the deadline. Holding large batches for up to two thirds was simulated (eight rounds each) and rejected, because it costs delay:
+
+  | fleet | batches per gateway | median delay, s |
+  | --- | --- | --- |
+  | four models at 95% of two gateways' slots, deadline 150 s | 20.2 → 4.1 | 85 → 88 |
+  | one model, jobs of 20 s on ten gateways | 3.0 → 1.1 | 226 → 229 |
+  | the same, with a gateway lost at 220 s | 3.0 → 2.0 | 227 → 290 |
