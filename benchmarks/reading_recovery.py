@@ -21,13 +21,12 @@ import numpy as np
 import torch
 
 from joulefed.gateway.backhaul.sealing import SealTerms
-from joulefed.gateway.store.update_pool import PartialSum
-from joulefed.learning.aggregation import Update, sum_updates
 from joulefed.learning.block_sums import decode_block_sums
-from joulefed.learning.noise import DEFAULT_SIGNAL_RATIO, REFILL_INTERVAL_S, NoiseBudget, WeightedDays
+from joulefed.learning.noise import DEFAULT_SIGNAL_RATIO, REFILL_INTERVAL_S, NoiseBudget
 from joulefed.learning.tensors import get_table
 from joulefed.protocol.messages import ModelTerms
 from joulefed.protocol.settings import ModelLayout
+from quality.posterior import compute_gain
 from quality.reconstruction import (
     VALUE_COUNT,
     Estimator,
@@ -38,6 +37,7 @@ from quality.reconstruction import (
     measure_errors,
     train_layers,
 )
+from quality.released_figures import sum_sensors
 from quality.synthetic_farms import DAY_COUNT, generate_farms
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
@@ -80,22 +80,13 @@ def train_model(step_count: int) -> list[torch.Tensor]:
     return train_layers(windows.flatten(0, 1), bits.flatten(), step_count)
 
 
-def sum_sensors(updates: torch.Tensor, day_count: int, layout: ModelLayout) -> PartialSum:
-    blocks = get_table(layout).all_blocks
-    deltas = np.zeros((len(updates), layout.block_count * layout.block_size), np.float32)
-    deltas[:, :VALUE_COUNT] = updates * UPDATE_NORM / updates.norm(dim=1).max()
-    members = {f"s{index}": WeightedDays(day_count, day_count) for index in range(len(updates))}
-    rows = [Update(blocks, delta.reshape(len(blocks), -1), day_count) for delta in deltas]
-    return PartialSum(members, sum_updates(rows))
-
-
 def observe_batches(
     updates: torch.Tensor, day_count: int, precision_bits: int, round_ids: list[int], total_ratio: float
 ):
     """Seal `updates` once per round id. Yield the best combination of the batches so far after each."""
     block_count = DITHERED_BLOCK_COUNT if precision_bits == 1 else math.ceil(VALUE_COUNT / BLOCK_SIZE)
     layout = ModelLayout(block_count, BLOCK_SIZE)
-    part = sum_sensors(updates, day_count, layout)
+    part = sum_sensors(updates * UPDATE_NORM / updates.norm(dim=1).max(), day_count, layout)
     unix_time_s = 1e9
     budget = NoiseBudget()  # The coordinator can compute each batch's signal ratio.
     weighted_sum = np.zeros(VALUE_COUNT)
@@ -170,13 +161,6 @@ def run_trial(case: Case, total_ratio: float, seed: int) -> dict[tuple[str, str]
         rows = [errors[f"{bits} bits, {max(ROUND_COUNTS)} rounds", method] for bits in PRECISIONS]
         errors["all precisions", method] = np.mean(rows, axis=0)
     return errors
-
-
-def compute_gain(errors: np.ndarray) -> tuple[float, float]:
-    """Return the percent that the better channel gains, and its standard error. `errors` is (trial, 2, 2)."""
-    gains = 100 * (errors[:, 0] - errors[:, 1]) / errors[:, 0].mean(0)
-    channel = gains.mean(0).argmax()
-    return gains[:, channel].mean(), gains[:, channel].std() / math.sqrt(len(gains))
 
 
 def main() -> None:

@@ -21,9 +21,10 @@ from joulefed.learning.tensors import get_table
 from joulefed.protocol.messages import ModelTerms
 from joulefed.protocol.settings import ModelLayout
 from joulefed.protocol.tensors import Tensor, TensorKind
+from quality.posterior import compute_gain
 from quality.reconstruction import WIDTHS, list_windows, measure_errors
 from quality.synthetic_farms import generate_farms
-from reading_recovery import compute_gain, generate_pool
+from reading_recovery import generate_pool
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from tests.support.sealing import create_parts, create_sealer

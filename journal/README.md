@@ -145,6 +145,7 @@ Add any other new entry to a list below; `tests/test_docs.py` checks that.
 - [Where the label key lives](label-key.md)
 - [Noise in a custom model's updates](update-noise.md)
 - [Noise in validation losses](score-noise.md)
+- [An independent attempt to recover readings](independent-recovery.md)
 - [Each farm fine-tunes its forecast](fine-tuning.md)
 
 ### Simulation and tests

@@ -36,11 +36,13 @@ COMMANDS = [
     "distant_replicas.py --sensors 80 --farms 4 --rounds 1 --time-scale 20",
     "explanation_sweep.py --seeds 0 1",
     "fault_schedules.py --seeds 1 --kinds kill_replica",
+    "field_recovery.py --plots 2 --pool-farms 8 --trials 2",
     "forecast_quality.py tutorial --seeds 11",
     "gateway_load.py --sensors 8 --rounds 2 --period 6 --replicas 1",
     f"group_changes.py --sensors 200 --steps 1 --padding-mb 1 {SHORT_ROUNDS} --lead 5 --step-after 1",
     "group_metadata.py --replicas 6 --partitions 3 --cores 1 --duration 2",
     "idle_cluster.py --duration 2",
+    "joint_recovery.py --pool-farms 6 --trials 2 --rounds 1 2 --cases 12 22 24 27",
     "large_fleet_commands.py --gateways 48 --active-gateways 12 --rounds 2 --repeats 1 --revocations 2"
     " --only status|dashboard.round$|metrics",
     "learning_curve.py --sensors 8 --rounds 2",

@@ -45,6 +45,7 @@ class Plot(NamedTuple):
 class Farm(NamedTuple):
     farm_id: str
     plots: list[Plot]
+    first_day: int  # Of the year of weather.
 
 
 def generate_farms(
@@ -59,13 +60,14 @@ def generate_farms(
     for index, season_offset in enumerate(season_offsets.astype(int)):
         farm_id = f"farm-{seed}-{index}"
         label_key = generator.bytes(LABEL_KEY_BYTES)
-        channels = year[24 * (FIRST_SEASON_DAY + season_offset) + hours]
+        first_day = FIRST_SEASON_DAY + season_offset
+        channels = year[24 * first_day + hours]
         channels = channels + generator.normal(FARM_OFFSET_MEANS, FARM_OFFSET_SIGMAS)
         plots = [
             _generate_plot(f"{farm_id}-{plot_index}", channels, label_key, label_epsilon, generator)
             for plot_index in range(plot_count)
         ]
-        farms.append(Farm(farm_id, plots))
+        farms.append(Farm(farm_id, plots, first_day))
     return farms
 
 
