@@ -286,6 +286,18 @@ def test_new_farm_lowers_the_share_only_for_later_jobs(history, connected_at_s, 
 
 
 @pytest.mark.parametrize(
+    ("farm_id", "sent_at_s", "is_exceeded"),
+    [("third", 50.0, False), ("third", 1.0, True), ("farm", 50.0, True)],
+)
+def test_unanswered_check_in_of_another_farm_in_the_round_allows_a_higher_share(
+    history, farm_id, sent_at_s, is_exceeded
+):
+    exceed_share_beside_idle_sensors(history)
+    history.exchanges.append(Exchange(farm_id, "waiting", "a", messages.CheckIns(0, []), sent_at_s))
+    assert ("share.jobs_exceeded" in {violation.rule for violation in check_history(history)}) == is_exceeded
+
+
+@pytest.mark.parametrize(
     ("outage", "deadline_after_s", "is_true"),
     [
         (Outage(25.0, 35.0, ["farm"]), 20.0, True),

@@ -74,7 +74,7 @@ def find_served_gateways(history: History, start_s: float, end_s: float) -> set[
     for exchange in history.exchanges:
         if hasattr(exchange.reply, "status") and start_s < exchange.received_at_s < end_s:
             answered_ids.add(exchange.gateway_id)
-        delayed_until_s = _get_delay_end(exchange)
+        delayed_until_s = get_delay_end(exchange)
         if delayed_until_s > start_s and exchange.sent_at_s < end_s:
             delayed_ids.add(exchange.gateway_id)
     return answered_ids - delayed_ids
@@ -101,7 +101,7 @@ def list_eligible_reports(evidence: Evidence, round_id: int) -> Iterator[Report]
             yield reports[-1]
 
 
-def _get_delay_end(exchange: Exchange) -> float:
+def get_delay_end(exchange: Exchange) -> float:
     """Return until when a failed or slow `exchange` kept its gateway waiting; 0 if it did not."""
     reply = exchange.reply
     if not isinstance(exchange.request, CheckIns | Batch):

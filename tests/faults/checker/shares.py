@@ -4,10 +4,10 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 
-from joulefed.protocol.messages import Connect, Connected, Declare, Declared
+from joulefed.protocol.messages import CheckIns, Connect, Connected, Declare, Declared
 from joulefed.protocol.outcomes import Mode, RoundPhase
 from tests.faults.checker.evidence import Evidence, Report, Violation
-from tests.faults.checker.liveness import find_served_gateways, list_eligible_reports
+from tests.faults.checker.liveness import find_served_gateways, get_delay_end, list_eligible_reports
 
 _SUCCESS_RATE = 0.9  # Of the workload's jobs.
 
@@ -55,6 +55,13 @@ def check_job_shares(evidence: Evidence) -> Iterator[Violation]:
         start_s = min(exchange.sent_at_s for exchange in exchanges)
         end_s = max(
             job.exchange.received_at_s for jobs in evidence.jobs.values() if (job := jobs.get(round_id))
+        )
+        exchanges += (  # A gateway of another farm may have waited throughout the round.
+            exchange
+            for exchange in history.select_exchanges(CheckIns)
+            if exchange.farm_id != farm_id
+            and exchange.sent_at_s < end_s
+            and get_delay_end(exchange) > start_s
         )
         if not {exchange.gateway_id for exchange in exchanges} <= find_served_gateways(
             history, start_s, end_s
