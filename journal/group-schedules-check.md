@@ -57,18 +57,18 @@ In 33017 each replica also compared its speed 20 to 35 times in four minutes, an
 | A farm may always have one job, and the share's fixture | Yes. No round with a quorum below three could have a job otherwise. The planner's page now says so. |
 | Each model's versions, quorums and jobs; `--deferred-checkpoints`; `omit_content_in_open_round` | Yes. |
 
-A later reader of the resulting changes showed, on synthetic histories and with planted bugs, that these checks accept more than the promises do. They are still open:
+A later reader of the resulting changes showed, on synthetic histories and with planted bugs, that these checks accept more than the promises do. All are stricter now, and [the final schedules](final-fault-check.md) ran with them:
 
-| check | what it accepts | stricter rule |
-| --- | --- | --- |
-| `saved.no_majority` and the scan of the disks | a batch that follows a split, but is only in the parent's group | only the partition counts of the batch's round |
-| `saved`, with retention | a missing or expired batch of any age | a bound on its age |
-| an added model's share | an excess that the other farms and the farm's own share could have replaced | count that share too |
-| `liveness.abandoned` | a round whose reported updates reach the quorum, although none was acknowledged | count acknowledged updates |
-| the model of groups | one intact copy among the voters, for ever | exclude the partition's replicas, and model the repair |
-| the last drain in `test_group_changes.py` | a stale `groups` in the specification | drain every group |
-| the audit | a replaced offer in the round before its gateway's revocation | log the revocation |
-| the upload window's test | a fixed threshold of 0.1 s for a queue | cases near the thresholds |
+| check | what it accepted | the rule now | test |
+| --- | --- | --- | --- |
+| `saved.no_majority` and the scan of the disks | a batch in the parent's group after a split; in the scan, in any partition | Only the partition that its round had. Parent and child both count if the split's call overlaps the round's first acknowledged batch | `test_batch_counts_only_in_the_partition_of_its_round` |
+| `saved` and `expired`, with retention | a missing or expired batch of any age | Both the clock and the number of later rounds must allow the expiry | `test_round_expires_only_by_both_…` |
+| an added model's share | an excess that the other farms and the farm's own share could have replaced | That share counts too. The sum must cover the planner's margin for losses, so only a share above that margin tightens the rule: few farms, or a large quorum. The reader's case, 4 jobs for a quorum of 3, is within the margin | `test_share_counts_towards_the_quorum_of_an_added_model` |
+| `liveness.abandoned` | a round whose reported updates reach the quorum, although none was acknowledged | It counts acknowledged updates, unless the outcome of a batch has expired unseen | a case of `test_breach_is_reported` |
+| the model of groups | one intact copy among the voters, for ever | Only a new voter that met a silent holder and a corrupt file is excused, until all peers answer and it repairs | the planted bug `repair_copies_nothing` |
+| the last drain in `test_group_changes.py` | a stale `groups` in the specification | It drains every group, and finds none in the cluster or the specification | that test |
+| the audit | a replaced offer in the round before its gateway's revocation | The segment must name the gateway as revoked. Segments of 0.4.0 cannot, and keep the earlier rule | `test_audit_reports_an_offer_replaced_before_the_revocation_…` |
+| the upload window's test | a fixed threshold of 0.1 s for a queue | Cases 10% below and above the thresholds of 0.01, 0.02 and 0.04 s | `test_full_window_shrinks_just_above_its_queue_threshold` |
 
 ## Attacks
 

@@ -114,7 +114,7 @@ and only the revocation keeps it from raising the alerts for silence and expiry.
 
 Six fault schedules of three replicas moved every revoked gateway to a page (seeds 9108, 9109, 9111, 9112, 9114 and 9116, with the three kinds that revoke). None of their 3,081 revoked requests was served.
 Seed 9116 failed for a fault of the audit that needs no pages. An owner replaces an offer at a revoked gateway with a job at its sibling, and the audit, which did not know that the gateway was disabled, reported that job.
-It now treats such offers as withdrawn from the round before the revocation's mark, and `tests/coordinator/state/test_offers.py` has the case.
+It now treats such offers as withdrawn if the segment names the gateway as revoked and `control` agrees, and `tests/coordinator/state/test_offers.py` has the case.
 A second reader found that this also excused a real fault: a sensor that reported the offer's job as run got another, affordable one at the sibling, which only its own stored round refused. Such a sensor now stays bound to its offer, in the planner and in the audit.
 
 | option | why not |

@@ -73,7 +73,7 @@ It is used only if a peer is silent, because a catch-up also verifies files. A p
 so that a damaged disk can be from an earlier term. 1,200 and 3,000 schedules lost no write, and all recovered. The first finds eleven planted bugs, and the second four.
 Neither has snapshots of memory: that rule has only unit tests with fake etcd members.
 
-One schedule of 140 first failed. A new voter lacked a blob whose one holder was silent while the other's file was corrupt. The steps of any cluster allow that, and repair copies it later, so the model's invariant now does too.
+One schedule of 140 first failed. A new voter lacked a blob whose one holder was silent while the other's file was corrupt. The steps of any cluster allow that, and repair copies it later, so the model now has that repair, and allows the gap only until all peers answer.
 A spare that is silent during its removal still counts as a lost disk.
 
 ## Rounds during a change
