@@ -345,6 +345,18 @@ async def test_round_sizes_count_each_written_blob_once_without_a_local_copy(rep
     assert store.get_round_sizes() == {2: 8}
 
 
+@pytest.mark.parametrize("new_flags", [(True, True), (True, False), (False, True)])
+async def test_round_sizes_count_a_blob_once_whichever_concurrent_write_creates_it(
+    replicas, monkeypatch, new_flags
+):
+    local = replicas[0].store._local
+    ref = BlobRef(0, BlobKind.SEGMENT, 1, compute_digest(b"segment"))
+    contents = [bytearray(b"segment") for _ in new_flags]
+    monkeypatch.setattr(local._store, "write_blob", lambda _, data: new_flags[data is contents[1]])
+    await asyncio.gather(*(local.write_blob(ref, data) for data in contents))
+    assert replicas[0].store.get_round_sizes() == {1: 7}
+
+
 async def test_round_sizes_count_a_rewritten_blob_once(replicas):
     local, ref = replicas[0].store._local, BlobRef(0, BlobKind.SEGMENT, 1, compute_digest(b"segment"))
     await asyncio.gather(local.write_blob(ref, b"segment"), local.write_blob(ref, b"segment"))

@@ -45,7 +45,8 @@ class LocalReplica:
         self._retention_floors: dict[BlobKind, int] = {}
         self._deleted_floors: dict[BlobKind, int] = {}
         self._writes = BackgroundTasks()
-        self._pending_refs: set[BlobRef] = set()  # Concurrent writes of one blob would each find it new.
+        self._pending_counts: Counter[BlobRef] = Counter()
+        self._counted_refs: set[BlobRef] = set()  # Any of the concurrent writes of one blob can find it new.
         # Separate pools, so that reads from the page cache do not queue behind slow fsyncs.
         self._write_executor = ThreadPoolExecutor(THREAD_COUNT, thread_name_prefix="blob-write")
         self._read_executor = ThreadPoolExecutor(THREAD_COUNT, thread_name_prefix="blob-read")
@@ -127,18 +128,21 @@ class LocalReplica:
 
     async def _write_blob(self, ref: BlobRef, data: bytes | bytearray) -> None:
         with self._backlog.admit_write(len(data)):
-            is_first = ref not in self._pending_refs
-            self._pending_refs.add(ref)
+            self._pending_counts[ref] += 1
             try:
                 is_new, self._disk_space = await _run_in_thread(
                     self._write_executor,
                     lambda: (self._store.write_blob(ref, data), self._store.measure_disk()),
                 )
+                if is_new and ref.kind in LOG_KINDS and ref not in self._counted_refs:
+                    self._counted_refs.add(ref)
+                    self.round_sizes.setdefault(ref.round_id, Counter())[ref.kind] += len(data)
+                    self._log_bytes += len(data)
             finally:
-                self._pending_refs.discard(ref)
-        if is_first and is_new and ref.kind in LOG_KINDS:
-            self.round_sizes.setdefault(ref.round_id, Counter())[ref.kind] += len(data)
-            self._log_bytes += len(data)
+                self._pending_counts[ref] -= 1
+                if not self._pending_counts[ref]:
+                    del self._pending_counts[ref]
+                    self._counted_refs.discard(ref)
 
 
 async def _run_in_thread(executor: ThreadPoolExecutor, operation: Callable[[], ResultT]) -> ResultT:
