@@ -167,7 +167,6 @@ Add any other new entry to a list below; `tests/test_docs.py` checks that.
 - [A million sensors on 1 Gbit/s links](links.md)
 - [Where a dense round's time goes](platform-rounds.md)
 - [Overload and storms at full size](overload-at-full-size.md)
-- [The final rounds at full size](final-rounds.md)
 - [Measurements of release 0.1.0](performance-0.1.0.md)
 - [Measurements of release 0.3.0](performance-0.3.0.md)
 - [Figures that were measured again for release 0.3.0](remeasurement-0.3.0.md)

@@ -162,6 +162,7 @@ async def test_delay_before_the_next_witness_follows_the_latency_between_searche
 
     monkeypatch.setattr(etcd_store, "send_http_request", send_delayed_request)
     monkeypatch.setattr(etcd_store, "time", SimpleNamespace(monotonic=lambda: sum(elapsed_s)))
+    monkeypatch.setattr(asyncio, "wait", lambda tasks, **_: wait_for_tasks(tasks))  # No real timeout.
     for _ in range(2):
         await store.read_snapshot()
     monkeypatch.setattr(asyncio, "wait", expire_timeout)

@@ -171,14 +171,16 @@ async def test_epoch_increment_fails_a_swap_that_was_prepared_before_it(stores):
     assert (await stores[0].read_snapshot())[EPOCH_KEY].value == b"6"
 
 
-async def test_paused_etcd_member_times_out_and_another_member_takes_over(etcd_members):
+async def test_paused_etcd_member_times_out_and_another_member_takes_over(etcd_members, monkeypatch):
     config, process = etcd_members[0]
     store = open_metadata_store(config)
     before = await read_with_retries(store)
     process.send_signal(signal.SIGSTOP)
     os.waitid(os.P_PID, process.pid, os.WSTOPPED)
     try:
-        with pytest.raises(UnavailableError, match="no response within 1 s"):
+        # A slow first read on a busy machine has raised the timeout.
+        with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="no response within 1 s"):
+            patch.setattr(etcd_store, "MAX_REQUEST_TIMEOUT_S", etcd_store.REQUEST_TIMEOUT_S)
             await store.read_snapshot()
         assert await read_with_retries(store) == before
     finally:
