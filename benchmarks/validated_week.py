@@ -31,7 +31,6 @@ from joulefed.learning.held_out import compute_validation_losses, split_history
 from joulefed.learning.series import Observations
 from joulefed.learning.steps import compute_version
 from joulefed.learning.tensors import get_model_table
-from joulefed.learning.update_average import UpdateAverage, extend_average
 from joulefed.protocol.messages import Member
 from joulefed.protocol.settings import ModelSettings
 from joulefed.protocol.training import TrainingState, Validation, ValidationFigures, VersionLoss
@@ -184,7 +183,6 @@ class DefaultFederation(ValidatedFederation):
             for store in self._stores.values()
         ]
         self._forecast_versions = [0] * len(self.farms)
-        self._averages: dict[str, UpdateAverage] = {}  # By farm id.
         self._reference_losses = [math.inf] * len(self.farms)
         self._true_examples = [self._collect_true_examples(farm) for farm in self.farms]
 
@@ -196,18 +194,14 @@ class DefaultFederation(ValidatedFederation):
             noise.WeightedDays(update.weight, noise.count_days(times_s))
             for update, times_s in zip(batch.updates, batch.times_s, strict=True)
         ]
-        farm_id = batch.farm.farm_id
-        sums = sum_updates(batch.updates)
-        average = extend_average(self._averages.get(farm_id), batch.round_id, sums, members)
-        self._averages[farm_id] = average
-        store = self._stores[farm_id]
+        store = self._stores[batch.farm.farm_id]
         signal_ratio, budget = store.ledger.budget.spend_on_batch(
-            batch.round_id, self.time_s, [average.days], self.signal_ratio
+            batch.round_id, self.time_s, members, self.signal_ratio
         )
         store.save_ledger(replace(store.ledger, budget=budget))
         noise_std = noise.compute_noise_std(table.layout, len(members) / settings.quorum, settings.noise_std)
         noise_std *= budget.noise_fraction
-        sums = average.scale_to_batch(sums)
+        sums = sum_updates(batch.updates)
         sums = noise.add_noise(sums, batch.weight, table, noise_std, signal_ratio, self._generator.bytes)
         message = replace(
             pack_batch(batch.round_id, 0, [Member("farm", batch.weight)], sums), noise_std=noise_std

@@ -27,6 +27,7 @@ pytestmark = pytest.mark.timeout(TIMEOUT_S + 60)
 COMMANDS = [
     "alternatives/encoded_blocks.py",
     "alternatives/etcd_timers.py --idle 1 --elections 1",
+    "alternatives/one_release.py --farms 1 --draws 1",
     "bad_farms.py --farms 4 --rounds 2 --bad-days 1 --period-s 3",
     "battery_wear.py --cases half_empty --seeds 1 --processes 1",
     "c_sensors.py --linux-count 8 --round-count 2 --raw-bytes 12000 --time-scale 10",

@@ -56,8 +56,8 @@ def test_noise_that_leaves_too_little_signal_and_gateways_without_noise_are_repo
         return "".join(problem.detail for problem in find_noise_problems(gateways))
 
     assert "hardly learn" in list_details(3.5, 3.5, None)
-    assert "hardly learn" in list_details(*[DEFAULT_SIGNAL_RATIO] * 59)
-    assert list_details(*[DEFAULT_SIGNAL_RATIO] * 60) == ""
+    assert "hardly learn" in list_details(*[DEFAULT_SIGNAL_RATIO] * 82)
+    assert list_details(*[DEFAULT_SIGNAL_RATIO] * 83) == ""
     assert list_details(*[3.5] * 9) == list_details(3.5, None, None) == list_details() == ""
     assert "add no noise" in list_details(None, protocol_version=3)
 

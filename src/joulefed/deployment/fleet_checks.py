@@ -33,7 +33,7 @@ from joulefed.protocol.training import TrainingState
 
 MAX_NAME_COUNT = 20
 # The root of the farms' squared signal ratios, below which a model hardly learns (journal/update-noise.md).
-MIN_FLEET_SIGNAL_RATIO = 8.5
+MIN_FLEET_SIGNAL_RATIO = 10.0
 NOISE_PROTOCOL_VERSION = 4
 
 

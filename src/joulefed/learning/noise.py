@@ -51,7 +51,7 @@ class WeightedDays(NamedTuple):
     """What the noise needs to know about one member of a batch."""
 
     weight: float
-    day_count: float  # The distinct days that the update was trained on, or a lower bound.
+    day_count: int  # The distinct days that the update was trained on, or a lower bound.
 
 
 class NoiseBudget(msgspec.Struct, frozen=True):
@@ -77,15 +77,10 @@ class NoiseBudget(msgspec.Struct, frozen=True):
         """Return the signal ratio of the next batch, and the budget that it leaves of `total_ratio` ** 2."""
         budget = self.refill_balance(unix_time_s, round_id)
         spent = SPENT_FRACTION * budget.balance
-        signal_ratio = scale_signal_ratio(total_ratio, merge_members(members).day_count) * math.sqrt(spent)
+        total_weight = sum(member.weight for member in members)
+        day_count = total_weight / sum(member.weight / member.day_count for member in members)
+        signal_ratio = scale_signal_ratio(total_ratio, day_count) * math.sqrt(spent)
         return signal_ratio, msgspec.structs.replace(budget, balance=budget.balance - spent)
-
-
-def merge_members(members: Collection[WeightedDays]) -> WeightedDays:
-    """Return the total weight, and the weighted harmonic mean of the day counts."""
-    total_weight = sum(member.weight for member in members)
-    day_count = total_weight / sum(member.weight / member.day_count for member in members)
-    return WeightedDays(total_weight, day_count)
 
 
 def scale_signal_ratio(total_ratio: float, day_count: float) -> float:

@@ -142,27 +142,12 @@ def test_fewer_days_get_less_signal(tmp_path, measure_ratio):
     assert ratios[0] < 0.7 * ratios[1]
 
 
-@pytest.mark.parametrize(("round_id", "earlier_weight"), [(1, 0.8), (2, 0.8), (4, 0.8**3), (34, 0.0)])
-def test_batch_carries_the_average_of_the_recent_updates_of_its_blocks(
-    tmp_path, monkeypatch, round_id, earlier_weight
-):
+def test_batch_carries_nothing_of_an_earlier_update(tmp_path, monkeypatch):
     monkeypatch.setattr(sealing, "os", SimpleNamespace(urandom=create_zero_bytes))
     sealer = create_sealer(tmp_path)
-    seal_update(sealer, create_update(TABLE, 1e-5, blocks=[0, 1]), TABLE)
-    seal_update(sealer, create_update(SMALL_TABLE, 1.0))  # Another model's.
-    batch = seal_update(sealer, create_update(TABLE, -1e-5, blocks=[1, 2]), TABLE, round_id)
-    blocks, weights, sums = decode_block_sums(batch, MODEL.layout)
-    assert (blocks.tolist(), weights.tolist()) == ([1, 2], [32.0, 32.0])
-    assert 1e5 * sums[:, 0] / 32 == pytest.approx([(earlier_weight - 1) / (earlier_weight + 1), -1], rel=1e-4)
-
-
-def test_earlier_updates_of_few_days_lower_the_signal_of_the_average(tmp_path, measure_ratio):
-    ratios = []
-    for day_count in (1, 32):
-        sealer = create_sealer(tmp_path / str(day_count))
-        measure_ratio(sealer, day_count=day_count)
-        ratios.append(measure_ratio(sealer, round_id=2))
-    assert ratios[0] < 0.5 * ratios[1]
+    seal_update(sealer, create_update(SMALL_TABLE, 1.0))
+    batch = seal_update(sealer, create_update(SMALL_TABLE, 0.0), round_id=2)
+    assert not np.frombuffer(batch.sums, "<f4").any()
 
 
 def test_small_update_is_not_rescaled():

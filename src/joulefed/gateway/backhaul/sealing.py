@@ -25,11 +25,10 @@ from joulefed.learning.noise import (
 )
 from joulefed.learning.series import Times
 from joulefed.learning.tensors import Mask, TensorTable
-from joulefed.learning.update_average import UpdateAverage, extend_average
 from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.messages import Batch, Member, ModelTerms
 from joulefed.protocol.outcomes import LabelPolicy
-from joulefed.protocol.settings import ModelLayout, PrecisionBits
+from joulefed.protocol.settings import PrecisionBits
 
 _ROUNDING_MARGIN = 1e-9  # Of the formal budget, so that the sum of the batches' `rho` stays within it.
 
@@ -66,7 +65,6 @@ class BatchSealer:
             self._max_rho = farm_rho / config.farm_gateway_count
         self._max_batch_rho = self._max_rho * (1 - _ROUNDING_MARGIN) / config.update_batch_count
         self.store = LedgerStore(config.data_directory, get_unix_time)
-        self._averages: dict[tuple[str, ModelLayout], UpdateAverage] = {}  # By the model's name and layout.
 
     @property
     def signal_ratio(self) -> float | None:
@@ -122,10 +120,8 @@ class BatchSealer:
         self, block_sums: BlockSums, members: list[WeightedDays], terms: SealTerms, model_name: str
     ) -> tuple[BlockSums, float]:
         table = terms.table
-        average = self._extend_average(block_sums, members, terms, model_name)
-        block_sums = average.scale_to_batch(block_sums)
         with self.store.lock:
-            signal_ratio, is_trained = self._spend_budget(block_sums, [average.days], terms, model_name)
+            signal_ratio, is_trained = self._spend_budget(block_sums, members, terms, model_name)
         update_fraction = len(members) / max(terms.model.quorum, 1)
         noise_std = compute_noise_std(table.layout, update_fraction, terms.model.noise_std)
         noise_std *= self.store.ledger.budget.noise_fraction
@@ -133,16 +129,6 @@ class BatchSealer:
         signal_ratio = min(signal_ratio, terms.clip_norm / noise_std)
         noised = add_noise(block_sums, total_weight, table, noise_std, signal_ratio, os.urandom, is_trained)
         return noised, noise_std
-
-    def _extend_average(
-        self, block_sums: BlockSums, members: list[WeightedDays], terms: SealTerms, model_name: str
-    ) -> UpdateAverage:
-        round_id = terms.round_id
-        averages = {key: item for key, item in self._averages.items() if not item.is_expired(round_id)}
-        model_key = (model_name, terms.table.layout)
-        averages[model_key] = extend_average(averages.get(model_key), round_id, block_sums, members)
-        self._averages = averages
-        return averages[model_key]
 
     def _spend_budget(
         self, block_sums: BlockSums, members: list[WeightedDays], terms: SealTerms, model_name: str
