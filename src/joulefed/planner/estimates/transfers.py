@@ -15,6 +15,7 @@ from joulefed.protocol.uploads import LINK_FRACTION
 
 MIN_LARGE_PARAMETER_COUNT = 2**15
 DEFAULT_BACKHAUL_BPS = 2e6
+OWNER_VALUES_PER_S = 9e7  # That one core receives, checks, replicates and sums (journal/final-rounds.md).
 SATURATING_SIZE_FACTOR = 3  # Times the capacity. More sensors keep a gateway no busier.
 SIZE_JITTER = 0.6  # So that the same farms do not always stop first.
 MAX_LEAD_FRACTION = 0.25  # Of the round's duration.
@@ -33,9 +34,12 @@ class Transfers:
         self.is_large = state.batch_parameter_counts >= MIN_LARGE_PARAMETER_COUNT
         batch_bits = self.is_large * state.batch_parameter_counts * settings.dense_batch_bits
         max_lead_s = MAX_LEAD_FRACTION * settings.close_after_s
-        total_bits = partition_count * batch_bits[state.contacts.table.is_active].sum()
-        drain_s = min(total_bits / (LINK_FRACTION * state.spec.link_count * settings.link_bps), max_lead_s)
-        shares = _rank_gateways(state, self.is_large & state.contacts.table.is_active)
+        is_sender = self.is_large & state.contacts.table.is_active
+        total_bits = partition_count * batch_bits[is_sender].sum()
+        link_s = total_bits / (LINK_FRACTION * state.spec.link_count * settings.link_bps)
+        owner_s = state.batch_parameter_counts[is_sender].sum() / OWNER_VALUES_PER_S
+        drain_s = min(max(link_s, owner_s), max_lead_s)
+        shares = _rank_gateways(state, is_sender)
         self.lead_s = self.is_large * drain_s * shares
         backhaul_bps = np.where(table.backhaul_bps > 0, table.backhaul_bps, DEFAULT_BACKHAUL_BPS)
         self.upload_s = np.minimum(batch_bits / backhaul_bps, max_lead_s)
