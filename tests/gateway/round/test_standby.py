@@ -65,6 +65,19 @@ def test_standby_report_precedes_the_next_announcement_of_a_short_period():
     assert driver.core.get_report_time() < 25
 
 
+def test_decision_on_the_last_rounds_check_in_does_not_answer_a_new_one():
+    driver = CohortDriver(build_cohort(0.1**0.5))
+    driver.check_in(3.0)
+    driver.set_round(20.0, RoundPhase.PUBLISHED)
+    driver.cohort = build_cohort(0.05)
+    driver.set_round(30.0, RoundPhase.OPEN, 6, opens_at_s=45.0)  # Before the report and the sensor's poll.
+    not_needed = messages.Decision(Mode.SIT_OUT, DecisionReason.NOT_NEEDED)
+    (old_check_in,) = driver.exchange_report(30.0, 30.5, not_needed).check_ins
+    assert old_check_in.poll_after_s == messages.NO_POLL_S
+    assert driver.check_in(46.0, POLL).reason is DecisionReason.AWAITING_PLAN
+    assert len(driver.take_report(46.0).check_ins) == 1
+
+
 def test_standby_gateway_joins_a_round_that_stays_open():
     driver = CohortDriver(build_cohort(0.1**0.5))
     poll_at_s = 3.0 + driver.check_in(3.0).wait_s

@@ -93,7 +93,7 @@ class CheckInRelay:
         if exchange is None or now_s >= exchange.poll_at_s + self._expiry_s:
             return None
         is_next_round_due = now_s >= view.next_round_at_s and not view.is_open(view.status.round_id, now_s)
-        if exchange.status and (exchange.status.round_id != view.status.round_id or is_next_round_due):
+        if self._is_of_earlier_round(exchange) or (exchange.status and is_next_round_due):
             return None
         if not (exchange.is_sent or exchange.decision):
             return exchange
@@ -168,6 +168,8 @@ class CheckInRelay:
             poll_after_s = NO_POLL_S
             if self._is_awaited(exchange, now_s):
                 poll_after_s = exchange.poll_at_s - now_s if exchange.poll_at_s > reply_by_s else 0.0
+            elif self._exchanges.get(sensor_id) is exchange and self._is_of_earlier_round(exchange):
+                del self._exchanges[sensor_id]  # Its decision would answer the sensor's next check-in.
             check_ins.append(self._send_exchange(exchange, poll_after_s, now_s))
         self._in_flight = exchanges
         return check_ins
@@ -196,6 +198,9 @@ class CheckInRelay:
         for exchange in exchanges:
             if exchange.decision is None:
                 exchange.error = error
+
+    def _is_of_earlier_round(self, exchange: Exchange) -> bool:
+        return exchange.status is not None and exchange.status.round_id != self._view.status.round_id
 
     def _is_awaited(self, exchange: Exchange, now_s: float) -> bool:
         return (
