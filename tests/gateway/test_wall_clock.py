@@ -12,7 +12,8 @@ from joulefed.config import ReplicaAddress
 from joulefed.deployment.certificates import Authority
 from joulefed.errors import UnavailableError
 from joulefed.gateway.forecast.page import render_forecast_page
-from joulefed.gateway.wall_clock import format_duration
+from joulefed.gateway.store.model_cache import MODEL_FILE_NAME
+from joulefed.gateway.wall_clock import FILE_NAME, format_duration
 from joulefed.learning.series import Readings
 from joulefed.protocol.identity import Role
 from joulefed.protocol.messages import Declare, Declared
@@ -59,6 +60,8 @@ async def test_step_of_the_system_clock_is_reported_and_changes_no_time(farm, mo
         gateway.set_profile(gateway._config.profile)
         await wait_until(lambda: any(text in event.get("error", "") for event in events))
 
+    stored_paths = [gateway._config.data_directory / name for name in (FILE_NAME, MODEL_FILE_NAME)]
+    await wait_until(lambda: all(path.exists() for path in stored_paths))
     await farm.stop_device()
     farm.coordinator.set_outage(blocked_types=(Declare,))
     gateway = await farm.start_gateway()
