@@ -115,6 +115,7 @@ SCHEDULES = {
 
 
 @pytest.mark.parametrize("name", SCHEDULES)
+@pytest.mark.timeout(600)  # `groups` takes up to 275 s on two busy cores. Each stage has its own limit.
 def test_promises_hold_and_rounds_resume(name, tmp_path):
     schedule = Schedule(*SCHEDULES[name], recovers_without_operator=False)
     result = uvloop.run(run_schedule(schedule, tmp_path))
