@@ -4,7 +4,7 @@
 
 A stored batch of release 0.4.0 let an operator recover a plot's hourly readings to 0.2 °C, at any precision. Two goals were set: no estimate gains 10% on its prior, over up to 672 rounds,
 and the example network stays within 6% of central training with 100 farms. The first default, a ratio of 1.5 with constant noise, missed both: a Bayesian estimate gained 10 to 11%, and the week ended 4 to 7% above.
-[A schedule and a ratio of 1.3](#a-schedule-and-a-lower-ratio) give at most 9%, and 5%.
+[A schedule and a ratio of 1.3](#a-schedule-and-a-lower-ratio) give at most 9%, and 5%. The default is now [1.1](#a-ratio-of-11), and forecasts are [fine-tuned](fine-tuning.md).
 Every figure here is simulated, on synthetic farms.
 
 ## The mechanism
@@ -149,6 +149,28 @@ The first seed at 100 farms misses 6% until the second day, and ends each later 
 
 `benchmarks/reading_recovery.py --trials 24` at 1.3 gave at most 8.6 ± 3.8 as the mean of the precisions, for 32 days and 30 sensors. Three of the ten cases had single cells of 11 to 15, with standard errors of 5 to 6.
 On 64 further farms, the dominant day gave 8.2 ± 2.5: 7.8, 12.3 and 12.0 at 32, 8 and 4 bits, and 5.1 at the default of 1 bit. So the finer precisions are at the limit, without a margin.
+
+## A ratio of 1.1
+
+A dominant day had no margin at 1.3. On 150 farms, with the noise drawn directly, the posterior mean gained 3.7, 4.5, 5.5 and 7.5 ± 1 at ratios of 0.9, 1.0, 1.1 and 1.3.
+So the gain follows the squared ratio, and the cells of 12 were mostly sampling error. [Harder days and estimates](independent-recovery.md) gain 8.8 at 1.1.
+Lowering only the finer precisions was rejected: short tensors get finer levels at 1 bit too, so the coding is no protection to rely on.
+
+The linear model of the example's output layer gave these test losses after 36 rounds at 100 farms, as means of 8 or 12 runs. Central training has about 0.516.
+
+| change | loss |
+| --- | --- |
+| a ratio of 1.3; of 1.1 | 0.553; 0.560 |
+| at 1.1: the clip without the noise; neither | 0.533; 0.520 |
+| 0.7 times the noise and clip; 1.5 times | 0.562; 0.567 |
+| 1.5 times, and a running average of the versions | 0.563 |
+| a learning rate of 0.01; 0.1; 32 local steps at 0.02 | 0.555; 0.583; 0.573 |
+| each batch carries the farm's running average of updates, with a decay of 0.5; 0.8; 0.9 | 0.551; **0.546**; 0.548 |
+| with that average, in 12 runs: no change; a first balance of 0.9; spending 1/32 for 70 rounds | 0.551; 0.552; 0.552 |
+| the same: the noise shrinks from a balance of 0.2; of 0.5, which is kept | 0.564; 0.549 |
+
+The clip keeps only a batch's direction, and most of that is the sampling error of two or three plots. The running average removes it, gains 2.7 points, and changes no bound.
+**It was built and removed,** because it carries an update into several versions, also one of an abandoned round, which the second promise forbids. Commit 077780c7 has it.
 
 ## The accountant
 
