@@ -7,7 +7,7 @@ from joulefed.protocol import messages
 from joulefed.protocol.outcomes import DecisionReason, Mode, RefusalReason, RoundPhase
 from joulefed.protocol.settings import ModelLayout, RoundSettings
 from tests.faults.checker import check_history
-from tests.faults.history import History, Quarantine, ToldJob
+from tests.faults.history import Exchange, History, Quarantine, ToldJob
 from tests.faults.test_checker import (
     CHECK_IN,
     JOB,
@@ -92,6 +92,22 @@ def history():
     add_check_in(history, 1, STANDBY, sensor_id="other")
     add_report(history, OFFER)
     return history
+
+
+@pytest.mark.parametrize(
+    ("is_handed_over", "revoked_id", "is_lost"),
+    [(True, "gateway", False), (False, "gateway", True), (True, "unrelated", True)],
+)
+def test_job_may_lose_its_link_if_the_gateway_of_its_hand_over_is_revoked(
+    history, is_handed_over, revoked_id, is_lost
+):
+    if is_handed_over:
+        add_hand_over(history)
+    history.revoked_exchanges.append(Exchange("farm", revoked_id, "a", messages.WatchRound(0), 45.0))
+    no_link = messages.Decision(Mode.SIT_OUT, DecisionReason.NO_LINK, budget_j=3.5)
+    for decision in (replace(JOB, gateway_id="sibling"), no_link):
+        add_check_in(history, 2, decision, sequence=2, goodput_bps={"gateway": 1e6, "sibling": 1e6})
+    assert ("budget.lost_assignment" in {item.rule for item in check_history(history)}) == is_lost
 
 
 @pytest.mark.parametrize(

@@ -286,8 +286,14 @@ def _may_be_unaffordable(evidence: Evidence, report: Report, job: Report) -> boo
     reserve_j = find_reserve(evidence, exchange.reply.status.round_id, exchange.received_at_s)
     # An MQTT sensor's job is free, but still needs its link.
     max_price_j = (job.decision.estimated_j or TOLERANCE_J) * _bound_price_factor(evidence, report, job)
+    # An offer that was handed over while the assignment was in flight is the job that the sensor runs.
+    hand_overs = evidence.hand_overs[report.check_in.sensor_id].get(exchange.reply.status.round_id, ())
+    told_jobs = (item.decision for item in hand_overs if item.sent_at_s < exchange.received_at_s)
+    gateway_ids = {job.decision.gateway_id}
+    if decision.reason == DecisionReason.NO_LINK:
+        gateway_ids.update(item.gateway_id for item in told_jobs)
     return max_price_j > decision.budget_j - (exchange.reply.reserve_j or reserve_j) - TOLERANCE_J or any(
-        item.gateway_id == job.decision.gateway_id for item in evidence.history.revoked_exchanges
+        item.gateway_id in gateway_ids for item in evidence.history.revoked_exchanges
     )
 
 
