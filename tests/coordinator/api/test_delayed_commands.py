@@ -93,16 +93,16 @@ async def test_concurrent_commands_all_take_effect(client):
 
 
 async def test_request_without_a_command_id_ends_with_its_connection(running, client, tmp_path):
-    (worker, _, store), is_stalled, may_continue = running, asyncio.Event(), asyncio.Event()
-    compare_and_swap = store.compare_and_swap
+    worker, is_stalled, may_continue = running[0], asyncio.Event(), asyncio.Event()
+    swap_values = worker.tracker.swap_values
 
-    async def stall_read(expected, values, *arguments):
+    async def stall_read(expected, values):
         if not values:
             is_stalled.set()
             await may_continue.wait()
-        return await compare_and_swap(expected, values, *arguments)
+        return await swap_values(expected, values)
 
-    store.compare_and_swap = stall_read
+    worker.tracker.swap_values = stall_read  # The store may get that read together with a heartbeat.
     url, body = worker.config.address.get_worker_url(0) + "/v1/farms/release", b'{"farm_id": "a"}'
     tls = load_config(tmp_path / "client.toml", ClientConfig).tls
     async with create_session(create_client_context(tls)) as session:
