@@ -92,6 +92,9 @@ async def test_a_silent_source_that_stays_delays_no_move_and_hands_over_the_only
     target.is_failing = False
     await silent.store.delete_if_moved()
     assert target.has_blob(ref) and not silent.has_blob(ref)
+    assert await silent.store.read_blob(ref) == b"acknowledged"  # As a former voter reads each version.
+    await asyncio.gather(*silent.store._writes._tasks)
+    assert not silent.has_blob(ref)
 
 
 async def test_workers_from_before_a_restore_count_in_no_majority_and_copy_nothing(start_replicas):

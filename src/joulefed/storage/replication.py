@@ -90,7 +90,8 @@ class ReplicatedBlobStore:
         source, data = await read_with_hedging([self._local, *peers], ref)
         if source is not self._local:
             peers.sort(key=lambda peer: peer is not source)  # A paused peer delays only one read.
-            if ref.partition == self._local.partition and self._local.is_retained(ref):
+            is_stored_here = ref.partition == self._local.partition and not self._peer_set.has_moved_away()
+            if is_stored_here and self._local.is_retained(ref):
                 self._writes.start_task(self._local.write_blob(ref, data))
         return data
 
