@@ -1,5 +1,6 @@
 import asyncio
 import os
+import threading
 import time
 from unittest.mock import AsyncMock, Mock
 
@@ -101,9 +102,12 @@ async def test_probe_of_the_link_moves_on_from_a_slow_peer(monkeypatch):
 async def test_own_load_counts_as_speed_of_the_disk(
     short_tests, monkeypatch, tmp_path, written_bytes, expected
 ):
-    monkeypatch.setattr(os, "fsync", lambda _: time.sleep(0.5))
+    is_measured = threading.Event()
+    monkeypatch.setattr(os, "fsync", lambda _: is_measured.wait(TIMEOUT_S))
     processes = Mock(read_counters=Mock(side_effect=[{1: 0}, {1: written_bytes}]))
-    assert await latency_meters.DiskMeter(processes, tmp_path).measure_speed([]) == expected
+    speed = await latency_meters.DiskMeter(processes, tmp_path).measure_speed([])
+    is_measured.set()
+    assert speed == expected
 
 
 async def test_fault_of_all_that_heals_during_a_comparison_marks_no_replica(cluster, monkeypatch):
