@@ -158,6 +158,7 @@ Add any other new entry to a list below; `tests/test_docs.py` checks that.
 - [Fault tests for offers, a quiet cluster and changes of members](checking-offers-and-members.md)
 - [Why the fault schedules missed three broken promises](missed-faults.md)
 - [The duration of the test suite](test-duration.md)
+- [Tests that failed only sometimes](flaky-tests.md)
 
 ## Measurements
 
