@@ -63,7 +63,7 @@ Each row has the worst of an untrained and a trained network of 8,321 parameters
 | the warmest window's temperature | Crafted weights overflow above a threshold, which loses the job, or wake a ReLU layer, whose tensors then get noise | 27 | Open, at any ratio |
 | a solar sensor's daily harvest, to 10% | Its energy reports, while its store is not full. Sunny days are dry, as a weather service would also tell | 19 | Open: the planner needs the reports |
 
-The running average of updates is formed before the clip, so it changes no bound. No path leads from the [fine-tuned weights](fine-tuning.md) to the backhaul, by reading.
+No path leads from the [fine-tuned weights](fine-tuning.md) to the backhaul, by reading.
 
 ## Wrong guesses and limits
 
