@@ -18,6 +18,7 @@ from typing import NamedTuple
 import numpy as np
 import torch
 from torch import Tensor
+from torch.nn.functional import normalize
 
 from joulefed.learning.held_out import find_held_out_rows
 from joulefed.learning.noise import DEFAULT_SIGNAL_RATIO
@@ -25,13 +26,21 @@ from joulefed.protocol.tensors import Tensor as NamedTensor
 from joulefed.protocol.tensors import TensorKind
 from loss_recovery import compute_losses, list_versions, predict_risks
 from quality.federation import Federation
-from quality.posterior import Products, compute_products, measure_gain, sum_products
-from quality.reconstruction import VALUE_COUNT, WIDTHS, Layers, compute_update, list_windows
+from quality.posterior import (
+    NOISE_DRAW_COUNT,
+    Products,
+    compute_gain,
+    compute_products,
+    measure_gain,
+    sum_products,
+)
+from quality.reconstruction import VALUE_COUNT, WIDTHS, Layers, compute_update, list_windows, measure_errors
 from quality.released_figures import Schedule, measure_signal_ratios, release_score_signals, seal_signals
-from quality.synthetic_farms import HISTORY_DAY_COUNT, Farm, generate_farms
+from quality.synthetic_farms import Farm, generate_farms
 
 PRECISIONS = (32, 8, 4, 1)
 MODEL_COUNT = 4
+HELD_OUT_DAY_COUNT = 18  # As after 90 days.
 TRAINING_STEP_COUNTS = {"untrained": 0, "trained": 400}
 # The model "normalizing" is the trained one with running statistics of its raw inputs, the worst case.
 NORMALIZING_TENSORS = (
@@ -49,7 +58,7 @@ class Case(NamedTuple):
     day_count: int
     sensor_count: int
     # "own" are the farm's, which the estimate does not know. "equal" are all 1, and so are "one day",
-    # but the other days' gradients are 0 and only that day's error counts.
+    # but the other days' gradients are 0 and only that day's error counts. "known" are the farm's too.
     labels: str = "own"
 
     @property
@@ -65,6 +74,7 @@ CASES = [
     Case("normalizing", 32, 30),
     Case("normalizing", 32, 1, "one day"),
     *itertools.starmap(Case, itertools.product(("crafted",), (1, 32), (1, 30))),
+    *itertools.starmap(Case, itertools.product(TRAINING_STEP_COUNTS, (32,), (1, 30), ("known",))),
 ]
 
 
@@ -90,6 +100,7 @@ class Evaluation:
     round_counts: list[int]
     total_ratio: float
     seed: int
+    is_autumn: bool
 
     def generate_fleet(self, sensor_count: int) -> Iterator[Farm]:
         """Yield the pool, and then the targets."""
@@ -153,7 +164,7 @@ class Evaluation:
         shares = torch.eye(len(days))[0] if case.labels == "one day" else 1.0
         variance, mean = torch.var_mean(self.stack_fleet(1)[0][: self.pool_count, 0, days], (0, 1))
         for windows, bits in zip(*self.stack_fleet(case.sensor_count), strict=True):
-            known_bits = bits if case.labels == "own" else torch.ones_like(bits)
+            known_bits = bits if case.labels in ("own", "known") else torch.ones_like(bits)
             parts = [compute_update(layers, windows[:, days], known_bits[:, days], shares)]
             if case.model == "normalizing":
                 variances, means = torch.var_mean((windows[:, days] - mean) / variance.sqrt(), 1)
@@ -189,16 +200,39 @@ class Evaluation:
             rows.append(release_score_signals(losses.tolist(), metrics.tolist(), len(days), self.total_ratio))
         return compute_products(torch.tensor(rows), self.pool_count)
 
+    def measure_gains_with_labels(
+        self, case: Case, days: np.ndarray, factors: dict[str, float]
+    ) -> dict[str, tuple[float, float]]:
+        """The pool's updates are computed again with each target's labels. Every update is fully clipped."""
+        layers, _ = self.list_model_versions(case.model)
+        pool = self.stack_fleet(1)[0][: self.pool_count, 0, days]
+        errors = {name: [] for name in factors}
+        farms = zip(*self.stack_fleet(case.sensor_count), self.compute_updates(case, days), strict=True)
+        for windows, bits, updates in itertools.islice(farms, self.pool_count, None):
+            figures = torch.cat((compute_update(layers, pool, bits[:, days].mean(0)), updates.mean(0)[None]))
+            figures = normalize(figures)
+            noise = torch.randn(NOISE_DRAW_COUNT, VALUE_COUNT) @ figures[:-1].T
+            products = figures[:-1] @ figures[-1]
+            target = windows[:1, days]
+            prior_errors = measure_errors(pool.mean(0), target, True)
+            scales = torch.tensor(list(factors.values()))[:, None, None]
+            estimates = torch.tensordot((scales**2 * products + scales * noise).softmax(-1), pool, 1)
+            for name, draws in zip(factors, estimates, strict=True):
+                errors[name].append((prior_errors, measure_errors(draws, target, True)))
+        return {name: compute_gain(np.array(rows)) for name, rows in errors.items()}
+
     def measure_gains(self, case: Case) -> dict[str, tuple[float, float]]:
         ratios = self.measure_ratios(case.sensor_count, case.day_count)
-        times_s = generate_farms(1, 0, 1)[0].plots[0].labels.times_s[:HISTORY_DAY_COUNT]
-        is_held_out = find_held_out_rows("farm", times_s)
-        held_out_days = np.flatnonzero(is_held_out)
-        days = np.flatnonzero(~is_held_out)[: case.day_count]  # In spring, the farms differ most.
+        is_held_out = find_held_out_rows("farm", generate_farms(1, 0, 1)[0].plots[0].labels.times_s)
+        order = -1 if self.is_autumn else 1
+        held_out_days = np.flatnonzero(is_held_out)[::order][:HELD_OUT_DAY_COUNT].copy()
+        days = np.flatnonzero(~is_held_out)[::order][: case.day_count].copy()
         first_plots = self.stack_fleet(case.sensor_count)[0][:, 0]
         windows = first_plots[:, days[:1] if case.labels == "one day" else days]
-        batches = self.observe_batches(case, days)
         factors = {"control": CONTROL_FACTOR} | ratios
+        if case.labels == "known":
+            return self.measure_gains_with_labels(case, days, factors)
+        batches = self.observe_batches(case, days)
         gains = {
             name: measure_gain(batches.scale_signal(factor), windows) for name, factor in factors.items()
         }
@@ -223,12 +257,13 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, nargs="+", default=[1, 96, 672])
     parser.add_argument("--signal-ratio", type=float, default=DEFAULT_SIGNAL_RATIO)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--autumn", action="store_true", help="Use the season's last days, not its first.")
     parser.add_argument("--cases", type=int, nargs="+", default=range(len(CASES)), help="Indexes in CASES.")
     options = parser.parse_args()
     torch.set_num_threads(1)
     torch.manual_seed(options.seed)
     evaluation = Evaluation(
-        options.pool_farms, options.trials, options.rounds, options.signal_ratio, options.seed
+        options.pool_farms, options.trials, options.rounds, options.signal_ratio, options.seed, options.autumn
     )
     for index in options.cases:
         gains = evaluation.measure_gains(CASES[index])

@@ -43,7 +43,7 @@ COMMANDS = [
     f"group_changes.py --sensors 200 --steps 1 --padding-mb 1 {SHORT_ROUNDS} --lead 5 --step-after 1",
     "group_metadata.py --replicas 6 --partitions 3 --cores 1 --duration 2",
     "idle_cluster.py --duration 2",
-    "joint_recovery.py --pool-farms 6 --trials 2 --rounds 1 2 --cases 12 22 24 27",
+    "joint_recovery.py --pool-farms 6 --trials 2 --rounds 1 2 --cases 12 22 24 27 31",
     "large_fleet_commands.py --gateways 48 --active-gateways 12 --rounds 2 --repeats 1 --revocations 2"
     " --only status|dashboard.round$|metrics",
     "learning_curve.py --sensors 8 --rounds 2",
