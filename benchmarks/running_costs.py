@@ -3,9 +3,11 @@
 By default, a generator acts as the gateways of the reference fleet. With `--daemons`, that many `gateway run`
 processes train the example network instead, each for a farm of the mean size.
 `--added-models` adds networks of 256 kB, each with its own kind of label and a part of the quorum.
+A few farms must each serve every model, unlike those of a large fleet. With `--beside`, the daemons join the
+generated fleet of that scenario, which sets the added models and the quorums.
 
-The stored bytes are the mean of the last four rounds, which have one checkpoint, and the traffic is that of
-the last round. The traffic between rounds is measured for `--idle`, and extrapolated to the whole period.
+The stored bytes are the mean of the last four rounds, which have one checkpoint, and the traffic that of
+all rounds but the first. The traffic between rounds is measured for `--idle`, and extrapolated.
 """
 
 import argparse
@@ -29,13 +31,15 @@ from joulefed.deployment.ports import reserve_ports
 from joulefed.deployment.specification import choose_batch_interval, choose_partition_count
 from joulefed.errors import JoulefedError
 from joulefed.protocol.outcomes import RoundPhase
-from joulefed.protocol.settings import RoundSettings
+from joulefed.protocol.settings import ModelSettings, RoundSettings
+from joulefed.simulation.world.scenario import Scenario
+from load.added_models import SeveralModelsGateway
 from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
 from load.daemons import build_gateway_config, run_gateway
 from load.dense_gateway import SharingGateway
 from load.farm_round import StormGateway
 from load.farms import scale_reference_fleet
-from load.fleet import connect_fleet
+from load.fleet import GatewayKind, connect_fleet
 from load.history import shorten_jobs
 from load.scenario_rounds import prepare_model
 from load.storm import PhaseDurations, measure_round
@@ -107,7 +111,8 @@ async def measure_period(
     before_idle = sum_traffic(counters)
     await asyncio.sleep(options.idle)
     idle = (sum_traffic(counters | await read_counters()) - before_idle) * idle_s / options.idle / farm_count
-    sent, received, headers = ((totals[-1] - totals[-2]) / farm_count + idle).tolist()
+    round_traffics = np.diff(totals, axis=0)[min(1, options.rounds - 1) :]
+    sent, received, headers = (round_traffics.mean(axis=0) / farm_count + idle).tolist()
     (summary,) = await testbed.operator.list_rounds(1)
     if summary.phase is not RoundPhase.PUBLISHED:
         raise JoulefedError(f"the last round did not publish: {summary}")
@@ -167,6 +172,30 @@ async def wait_for_next_round(testbed: Testbed, read_counters: Callable[[], Awai
     await asyncio.sleep(SETTLE_S)
 
 
+def fit_scenario(options: argparse.Namespace, model: ModelSettings, small_model: ModelSettings) -> Scenario:
+    """Return the scenario of `--beside`, with the sizes of the daemons' models."""
+    scenario = scale_reference_fleet(options.sensors, options.seed, options.beside)
+    size = small_model.parameter_count
+    return replace(
+        scenario,
+        model=replace(scenario.model, parameter_count=model.parameter_count),
+        sensor=replace(scenario.sensor, slice_bytes=4 * model.parameter_count),
+        added_model=tuple(replace(added, parameter_count=size) for added in scenario.added_model),
+    )
+
+
+async def run_generated_round(testbed: Testbed) -> None:
+    """Follow the cluster's own schedule, by which the daemons' sensors wake."""
+    generators = testbed.generators
+    status = await testbed.operator.get_status(include_replicas=False)
+    opening_s = time.monotonic() + status.next_round_after_s
+    if not status.phase.has_ended:
+        raise JoulefedError(f"round {status.round_id} was announced too early: raise --period")
+    await generators.call_actors(StormGateway.prepare_round)
+    await generators.call_actors(StormGateway.run_round, status.round_id + 1, opening_s)
+    await generators.call_actors(StormGateway.finish_period, SETTLE_S)
+
+
 async def measure_daemons(options: argparse.Namespace) -> dict:
     from load import daemon_farms  # It imports PyTorch.
     from quality.synthetic_farms import generate_farms
@@ -176,26 +205,34 @@ async def measure_daemons(options: argparse.Namespace) -> dict:
     added_quorum = total_quorum // (3 + options.added_models)
     quorum = total_quorum - options.added_models * added_quorum
     quorum, added_quorum = options.quorums or (quorum, added_quorum)
-    settings = RoundSettings(
-        quorum=quorum, period_s=options.period, deadline_s=options.period, force_rounds=True
-    )
+    added_quorums = {f"added-{index}": added_quorum for index in range(options.added_models)}
     generator = np.random.default_rng(options.seed)
     async with AsyncExitStack() as stack:
         directory = Path(stack.enter_context(TemporaryDirectory()))
         model = daemon_farms.create_model(directory)
+        small_model = daemon_farms.create_model(directory, is_small=True)
+        scenario = options.beside and fit_scenario(options, model, small_model)
+        if scenario:
+            quorum = scenario.build_round_settings().quorum
+            added_quorums = {added.name: added.quorum for added in scenario.added_model}
+        settings = RoundSettings(
+            quorum=quorum, period_s=options.period, deadline_s=options.period, force_rounds=True
+        )
         testbed = await stack.enter_async_context(start_testbed(options, settings, model, 1))
-        names = [f"added-{index}" for index in range(options.added_models)]
-        for name in names:
-            small_model = daemon_farms.create_model(directory, is_small=True)
+        names = list(added_quorums)
+        for name, added_quorum in added_quorums.items():
             small_settings = {"quorum": added_quorum, "force_rounds": True}
             await testbed.operator.add_model(build_new_model(name, small_model, small_settings, name))
+        if scenario:
+            kind = GatewayKind((SeveralModelsGateway, SharingGateway, StormGateway), {})
+            await connect_fleet(testbed, scenario, kind)
         pids = set()
         sensor_configs = []
         for farm in generate_farms(options.daemons, options.seed, MEAN_FARM_SIZE):
             port = stack.enter_context(reserve_ports("127.0.0.1"))
             fields = {"listen_port": port, "job_cpu_s": daemon_farms.JOB_S, "model": model}
             config = build_gateway_config(
-                testbed.cluster, farm.farm_id, trainer_directory=Path(__file__).parent, **fields
+                testbed.cluster, f"daemon-{farm.farm_id}", trainer_directory=Path(__file__).parent, **fields
             )
             sensor_configs += daemon_farms.enroll_farm(config, farm, options.mqtt, generator, names)
             pids.add(stack.enter_context(run_gateway(config)).pid)
@@ -203,15 +240,20 @@ async def measure_daemons(options: argparse.Namespace) -> dict:
         sensors = await stack.enter_async_context(AsyncExitStack())
         await daemon_farms.start_sensors(sensor_configs, sensors)
         await asyncio.sleep(SETTLE_S)
-        await testbed.operator.resume()
+        await testbed.operator.resume(2 * SETTLE_S if scenario else None)
 
         async def stop_rounds() -> None:
             await testbed.operator.pause()
             await sensors.aclose()
-            await asyncio.sleep(SETTLE_S)
+            # A daemon declares its scores up to twice more, which must not be extrapolated as idle traffic.
+            await asyncio.sleep(options.period)
 
         read_counters = partial(asyncio.to_thread, daemon_farms.read_daemon_counters, pids, {})
-        run_round = partial(wait_for_next_round, testbed, read_counters)
+
+        async def run_round() -> None:
+            generated_rounds = [run_generated_round(testbed)] if scenario else []
+            await asyncio.gather(wait_for_next_round(testbed, read_counters), *generated_rounds)
+
         return await measure_period(testbed, run_round, stop_rounds, read_counters, options.daemons, options)
 
 
@@ -227,6 +269,7 @@ if __name__ == "__main__":
     )
     parser.add_argument("--daemons", type=parse_count, help="number of farms; requires PyTorch and ss")
     parser.add_argument("--added-models", type=parse_count, default=0, help="for the daemons")
+    parser.add_argument("--beside", metavar="SCENARIO", help="the daemons join this dense generated fleet")
     parser.add_argument(
         "--quorums",
         type=parse_count,
