@@ -48,4 +48,17 @@ All ran on three cores of a busy 32-core machine. The figures are GB per farm in
   | the same; 300 s | 0.51, 0.47, 0.49, 0.50 | 4 in the three rounds that were counted | [15 of 16](bug-scarce-slots-go-to-the-wrong-model.md) |
 
   The last run sampled the idle traffic for only 30 s. It extrapolated that to 23 kB a period, which would add 0.06 GB.
+- We first took these figures for Hulda's, and set out to cut them. But two farms must each train all four models, while a farm of Hulda trains one a round. `--beside` therefore adds three real daemons to the 300 generated gateways.
+  A log of their frames gave the parts, in kB per farm and round with TLS, on two busy cores. Every model published in all 11 rounds of the two runs.
+
+  | | steps | batches | reports | decisions | declarations and the rest | GB in 30 days; with headers |
+  | --- | --- | --- | --- | --- | --- | --- |
+  | Hulda, three replicas, rounds 2 to 5 | 60.6 | 58.2 | 7.0 | 5.6 | 2.5 | 0.39; 0.44 |
+  | Hulda, one replica, another seed, the same rounds | 60.4 | 52.9 | 7.1 | 5.5 | 2.1 | 0.42; 0.47 over six rounds, of which 0.05 is the error below |
+  | two farms at 95% of their slots, rounds 2 and 3 | 59.5 | 91.8 | 7.6 | 5.8 | 2.5 | 0.49; 0.54, without that error |
+
+  - The daemons trained the large model in 10 and 9 of their 12 rounds, against about half for the fleet, whose simulated mean batch is 41 kB. A first round takes about 30 kB more of reports and replies, and 15 kB more of headers.
+  - Steps and batches are 88% of the bytes, and fewer bits would cost loss (`dense-coding.md`). Without any report, two farms would still take 0.45 GB before headers. So nothing was cut.
+  - The error: two runs extrapolated a single declaration to 17 and 19 kB of idle traffic a period, instead of 2.6. The benchmark now waits a period first.
+  - At 95% of the slots, rounds 2 to 4 gave each added model 17 or 18 updates. The first abandoned `default`, as before: until the planner has measured the losses, it expects 10%.
 - A gateway's 16 or 17 PyTorch processes took 3.5 to 3.9 GB (proportional set size). They now share one import, and take 1.2 GB (`trainer-delivery.md`).

@@ -32,7 +32,7 @@ Every model trained on every farm. A round that alternates is shorter because it
 | `platform_four_models` at full size, 3 rounds | Every model published. The delay was 20.9 s, at most 21.2. 8,089 gateways sent 8,331 batches, 315 MB. |
 | a twentieth of it, 96 rounds | Every model published each time, and trained on every farm: 392 batches a round, against 1,018 `mixed`. |
 | a tenth of Hulda with quorums of 1,000 and 3 × 165, which need 92% of the slots, 5 rounds | Every model published, after 186 s (median). One model with the sum takes 152 s. |
-| Hulda's four on real replicas and the generator, rounds 1 to 4 | 54.1, 49.4, 50.1 and 50.7 s, with a clean audit. A gateway's period took 175 kB in the first round and 114 to 118 kB then: 0.33 GB in 30 days. The generator sends no validation results, and counts no acknowledgements or keepalives. Real gateways in a fleet so small that each serves all four [take 0.48 to 0.52 GB](several-models-on-a-gateway.md#backhaul-with-four-models). |
+| Hulda's four on real replicas and the generator, rounds 1 to 4 | 54.1, 49.4, 50.1 and 50.7 s, with a clean audit. A gateway's period took 175 kB in the first round and 114 to 118 kB then: 0.33 GB in 30 days. The generator sends no validation results, and counts no acknowledgements or keepalives. Real gateways in that fleet [take 0.44 GB with headers](several-models-on-a-gateway.md#backhaul-with-four-models). |
 
 With one model, 16 built-in scenarios (all but `herding` and `solar`) give the same figures as before, to three digits (24 rounds, one seed). `planning_cost.py` gave 10.6, 10.2 and 10.6 µs
 per sensor and round, against 10.4, 10.0 and 9.3 before, on a busy machine and with other changes to the planner. With four models, the planner took 1.8 times the CPU of one model with their sum.
