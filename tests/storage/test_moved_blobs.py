@@ -99,8 +99,8 @@ async def test_a_silent_source_that_stays_delays_no_move_and_hands_over_the_only
 
 async def test_workers_from_before_a_restore_count_in_no_majority_and_copy_nothing(start_replicas):
     restored, earlier, _ = await start_replicas("211")
+    ref = store_blob([restored], 2, b"of the restored cluster")
     with pytest.raises(UnavailableError, match="cluster_id=2, expected 1"):
         await restored.store.write_to_majority(BlobKind.SEGMENT, 1, b"unacknowledged")
-    ref = store_blob([restored], 2, b"of the restored cluster")
     await earlier.store.catch_up(is_disk_complete=True)
     assert not earlier.has_blob(ref)
