@@ -29,7 +29,7 @@ It runs in the trainer's private processes, and the weights are not stored. Jobs
 | question | choice | the others, as the ReLU network's loss unless stated |
 | --- | --- | --- |
 | Which weights? | The mean of all jobs' results: 0.548 after 40 | The last: 0.608. The mean of the second half: 0.549 |
-| How many jobs? | About two passes over the labels, at most 40 | 10 jobs: 0.556. 80: 0.553. Half steps, 60 jobs, two jobs averaged per step, or two orders averaged: no gain over five sets of farms |
+| How many jobs? | About two passes over the labels, at most 40 | 10 jobs: 0.556. 80: 0.553. Half steps, 60 jobs, two jobs averaged per step, or two orders averaged: no consistent gain |
 | Which days does a job get? | The rounds' own sample | Without its four newest: 0.001 better on average, and worse on two of five sets |
 | How much of the change is kept? | The slope of a regression on the held-out days, with a prior of 0.5 ± 0.3 | All: a well-trained example went from 0.517 to 0.525, and to 0.78 with a week of labels. The slope without a prior: 0.600 instead of 0.587 with one plot |
 | Which days are held out? | The validation's, for the first half of the jobs | The newest fifth: 0.563 instead of 0.555, since the test days follow them |
@@ -48,6 +48,27 @@ The table has the example's loss before and after, by the version that it starts
 
 So ten noised farms add nothing to a farm that has a season of labels, but help a new one. The price is in the last row: a new farm in a well-trained fleet loses 2 to 4% at first,
 because a week of its labels cannot show that the version is already better. The ReLU network lost 0.3% there. One fine-tuning takes 1 to 2 s of one core.
+
+## Results
+
+The unchanged ReLU trainer ran on ten real gateways for 150 periods of 10 s, with the default noise (`run_fleet` of `benchmarks/validated_gateways.py`).
+The forecasts' mean test loss was 0.550 from the first period, at most 0.556, and 0.555 at rest. That is 3.9% above central training at worst, so it has no margin. Their versions had 0.64 to 0.69.
+Weights that were computed again from each gateway's stores gave exactly the risks that it had shown. An earlier run, whose batches had [the running average](update-noise.md#a-ratio-of-11), had 0.549 throughout.
+
+`benchmarks/validated_week.py` gave these percentages above central training, by seed. The worst is from the sixth hour on.
+
+| farms, labels, noise | seeds | forecast: worst | day 7 | version: worst | day 7 |
+| --- | --- | --- | --- | --- | --- |
+| 10, 90 days, none; these prompted fine-tuning without noise | 101, 102 | 1.9, 1.2 | 1.1, 0.5 | 2.6, 3.2 | 1.3, 1.5 |
+| the same on new seeds | 104, 105, 106 | 1.95, 1.9, 1.0 | 0.9, 1.6, 0.9 | 2.4, 2.1, 1.1 | 0.6, 2.1, 1.0 |
+| 100, 90 days, none | 101 | | | 1.2 | 0.5 |
+| 100, 90 days, default | 101, 102 | 3.1, 3.4 | 2.5, 3.4 | 5.8, 5.1 | 3.5, 4.3 |
+| 10, 90 days, default | 101, 102 | 4.3, 2.3 | 3.4, 1.5 | 15, 20 | 14, 19 |
+| 10, 7 days, default | 101, 102 | 9.9, 14 | 7.8, 8.2 | 17, 29 | 17, 27 |
+| 10, 7 days, none | 101 | 4.5 | −0.1 | 12 | 0.4 |
+
+Without noise, ten farms' versions alone still miss 2%. A round's 25 jobs move the excess by up to 1.5 points, which [their held-out labels cannot resolve](validation.md#why-no-rule-meets-both-goals-at-ten-farms).
+Twenty local steps instead of eight left that scatter as it was. The built-in model's figures did not change.
 
 ## Limits
 

@@ -169,8 +169,10 @@ The linear model of the example's output layer gave these test losses after 36 r
 | with that average, in 12 runs: no change; a first balance of 0.9; spending 1/32 for 70 rounds | 0.551; 0.552; 0.552 |
 | the same: the noise shrinks from a balance of 0.2; of 0.5, which is kept | 0.564; 0.549 |
 
-The clip keeps only a batch's direction, and most of that is the sampling error of two or three plots. The running average removes it, gains 2.7 points, and changes no bound.
+The clip keeps only a batch's direction, and most of that is the sampling error of two or three plots. The running average removes it, and changes no bound.
+It gains 2.7 points here, but only 0.5 in one week of the whole network: a worst of 5.4% against 5.8%, and 3.6% against 3.5% on the last day.
 **It was built and removed,** because it carries an update into several versions, also one of an abandoned round, which the second promise forbids. Commit 077780c7 has it.
+Without it, two new seeds had at most [5.8% and 5.1%](fine-tuning.md#results), so the linear model is too pessimistic.
 
 ## The accountant
 
