@@ -179,6 +179,7 @@ Add any other new entry to a list below; `tests/test_docs.py` checks that.
 - [An independent check of groups, several models, admission and deferred checkpoints](groups-and-models-check.md)
 - [Fault schedules for groups and changing voters, and a second reading of their rules](group-schedules-check.md)
 - [The final fault schedules](final-fault-check.md)
+- [An independent check of release 0.5.0, as a user](release-check-0.5.0.md)
 - [Review of the weakened checks](review-of-weakened-checks.md)
 - [Three limits of the replicas that have no fix](limits-of-replicas.md)
 - [Two limits of restores and access](limits-of-restores-and-access.md)
