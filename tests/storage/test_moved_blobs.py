@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import AsyncExitStack
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -87,6 +88,7 @@ async def test_a_silent_source_that_stays_delays_no_move_and_hands_over_the_only
     groups = tuple(replace(item, partitions=(1 - index,)) for index, item in enumerate(lists[0].groups))
     lists.append(lists[0].build_successor(groups=groups, moves=()))
     target.is_failing = True
+    local_write = silent.store._local.write_blob = AsyncMock(wraps=silent.store._local.write_blob)
     with pytest.raises(UnavailableError, match="no majority of r3"):
         await silent.store.delete_if_moved()
     target.is_failing = False
@@ -95,6 +97,7 @@ async def test_a_silent_source_that_stays_delays_no_move_and_hands_over_the_only
     assert await silent.store.read_blob(ref) == b"acknowledged"  # As a former voter reads each version.
     await asyncio.gather(*silent.store._writes._tasks)
     assert not silent.has_blob(ref)
+    local_write.assert_not_called()  # A write that ended after the deletion would leave its file.
 
 
 async def test_workers_from_before_a_restore_count_in_no_majority_and_copy_nothing(start_replicas):

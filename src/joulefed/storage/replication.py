@@ -170,6 +170,8 @@ class ReplicatedBlobStore:
 
         started_at_s = time.monotonic()
         replicas: list[Replica] = [self._local, *self._peer_set.get_ranked_peers()]
+        if self._peer_set.has_moved_away():  # Its copy would not count, and could outlast the deletion.
+            replicas.remove(self._local)
         if hedge_delay_s:
             replicas.sort(key=lambda replica: self._avoided_until_s.get(replica.name, 0.0) > started_at_s)
             # While the links are full, every write is slow, and a further copy would slow them more.
