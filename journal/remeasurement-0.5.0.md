@@ -77,10 +77,10 @@ The 300 gateways' rounds store 22.8 MB each, so a week takes 15.3 GB of the defa
 
 ## The default coding against float32 (simulated)
 
-`coding_loss.py --tasks example --noise on --codings dithered --farms 100 --jobs 1 --rounds 40 --seeds 3`, at a signal ratio of 1.1. Seeds 1 to 3 ran on 4d4ded07, and any others on 1b26ed29. The goal is 0.5%.
+`coding_loss.py --tasks example --noise on --codings dithered --farms 100 --jobs 1 --rounds 40 --seeds 7`, at a signal ratio of 1.1. Seeds 1 to 3 ran on 4d4ded07, and the others on 1b26ed29. The goal is 0.5%.
 
-The best version's held-out loss changed by 0.2, 0.1, 3.2%. The mean is 1.2%, with a standard error of 1.0%, **so the goal is not shown**.
-The mean loss of all 40 versions rose by 1.7%. The coding multiplies the privacy noise's variance by 4.5.
+The best version's held-out loss changed by 0.2, 0.1, 3.2, 2.7, 3.2, -0.7, 1.1%. The mean is 1.4%, with a standard error of 0.6%, **so the goal is missed**.
+The mean loss of all 40 versions rose by 2.1%. The coding multiplies the privacy noise's variance by 4.5.
 
 Thirteen further runs added a running average of each farm's updates, which gateways sent for a time (d7b1dde5). They gave 0.35% with an error of 0.31%, and single seeds from -1.0 to 2.6%.
 On their first seed, 4 bits changed the loss by -2.0%, coded steps alone by -1.7%, and coded batches alone by -0.4%, although none of them can add information.
