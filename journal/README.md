@@ -173,6 +173,7 @@ Add any other new entry to a list below; `tests/test_docs.py` checks that.
 - [Figures that were measured again for release 0.3.0](remeasurement-0.3.0.md)
 - [Figures that were measured again for release 0.4.0](remeasurement-0.4.0.md)
 - [Figures that were measured again for release 0.5.0](remeasurement-0.5.0.md)
+- [Release 0.5.0 against 0.4.0 and the first version](final-comparison.md)
 - [What the fixes for 0.4.0 cost in the built-in scenarios](scenarios-0.4.0.md)
 
 ## Reviews and accepted limits
