@@ -71,7 +71,7 @@ The second round of seed 901. Each cell has the sliced figure, then the dense on
 The replicas mostly wait for sensors. The last reports and batches were last because their requests started later.
 The last tenth to hold the version have slower backhauls: 2.2; 1.5 Mbit/s, against 5.9.
 
-## Flower: no new ratio
+## Flower
 
-Our timeout of 125 s ended all three runs of `dense_round.py --gateways 300 --rounds 2` at 60230799 during Flower's part. The one figure kept is a joulefed round of 0.70 s.
-The ratio on an idle machine therefore remains [0.23 to 0.29, of 697269fc](dense-coding.md). On eight busy cores it is [0.52](remeasurement-0.5.0.md).
+A timeout of 125 s ended our first three runs of `dense_round.py --gateways 300`. Three more, of 5e6b2f3d, took 0.79, 0.74 and 0.71 s a round, against Flower's 4.35, 2.89 and 2.85: 0.18, 0.26 and 0.25.
+The host withheld the most CPU in the first, which probably favours us. The third copies are complete only 13 s after the opening. On eight busy cores the ratio is [0.52](remeasurement-0.5.0.md).

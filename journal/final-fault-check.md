@@ -66,6 +66,17 @@ The source changed meanwhile. The planner's reservations for several models are 
 | 74ef34bf | 70048, 70049, 70050, 72017, 75001, 75005, 75009, 75013, 75017, 75021, 75025, 75029, 76000 |
 | 990c09ee | 76001, 76002, 76003 |
 
+## The same options on the final source
+
+The first 96 seeds above, plus 10,000 each, ran on c502418f, whose `src/` is that of the release. They shared all 32 cores, at a load average of up to 80 and a median client lag of 10 ms.
+Of them, 64 had dense batches, 57 changed models, and 17 had groups. 92 passed, and none was repeated.
+
+| failed seed | report | cause |
+| --- | --- | --- |
+| 80033 | `access.revoked_served` | [An open bug](bug-stalled-replica-admits-revoked-gateway.md) |
+| 80005, 80012 | `liveness.abandoned`; the second also `whole.standbys_unused` | Not isolated. Both had `--dithered --models`, and three of their rounds ended 5 to 25 updates short beside idle sensors. It resembles [an open bug](bug-scarce-round-ends-one-update-short.md) |
+| 83009 | a timeout, and `saved.no_majority` | Adding a group took 255 s, beyond the stage's limit, at up to 70 s a step. The checker therefore did not know the new group. The one batch of 190 that we looked at was on two of its three disks before the receipt |
+
 ## Planted bugs
 
 Each ran on six replicas. A run in which the bug did no damage passes.

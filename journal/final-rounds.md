@@ -92,4 +92,4 @@ Only a smaller step or more links would shorten the round. [Hulda's table](final
 - **These machines were slower than those of the earlier runs,** which gave 60 s on three and 61 to 68 s on twelve. On the present ones, 8d4beb2b took 77.6, 68.2 and 66.8 s on three, and 86.9, 80.0 and 81.3 s on twelve.
   Five of those six rounds beat the final source's mean, by up to 12%. With one run each we cannot exclude a regression.
 - **One slow link was found only after 27 s.** Seven tests of it passed first. A test also counts as passed if the supervisor lagged during it, and the log does not tell the two apart.
-- **Two of three first copies missed 260 s.** Half of the gateways held theirs after 223 to 233 s in all three, so it is the tail, whose cause is not isolated. Nor is it why one ten-million round in four took 53 s.
+- **Two of three first copies missed 260 s.** Half of the gateways held theirs after 223 to 233 s in all three, so it is the tail, whose cause is not isolated.

@@ -1,14 +1,17 @@
 """Admission of large batches on three real replicas."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.client.transport import GatewayTransport
+from joulefed.coordinator.api.gateway.uploads import UploadAdmission
 from joulefed.protocol import uploads
-from joulefed.protocol.messages import Accepted, Batch, RequestUpload
+from joulefed.protocol.identity import Identity, Role
+from joulefed.protocol.messages import Accepted, Admission, Batch, RequestUpload
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason, RoundPhase, UploadAction
 from tests.support.live_cluster import connect_gateway, prepare_batch, wait_for_phase
 from tests.support.messages import build_constant_batch
@@ -88,3 +91,19 @@ async def test_close_of_the_round_answers_the_requests_that_wait(cluster, operat
         assert isinstance(await gateway.send_request(batch), Accepted)
         actions = await asyncio.gather(*tasks)
         assert set(actions) == {UploadAction.SEND, UploadAction.OMIT_CONTENT}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stalled-replica-admits-revoked-gateway")
+async def test_replica_that_has_missed_a_revocation_sends_no_admission():
+    sender = Identity(Role.GATEWAY, "gateway", "farm", "1f")
+    worker = Mock(owner=None)
+    worker.tracker.view.control.revoked_serials = frozenset()
+
+    async def read_view(since_s=None):
+        worker.tracker.view.control.revoked_serials = frozenset({sender.serial})
+        return worker.tracker.view
+
+    worker.tracker.read_view = read_view
+    replies = asyncio.Queue()
+    UploadAdmission(worker, Mock()).submit_request(sender, RequestUpload(1, 2**16, 1), replies.put_nowait)
+    assert not isinstance(await replies.get(), Admission)
