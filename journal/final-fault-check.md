@@ -75,7 +75,7 @@ Of them, 64 had dense batches, 57 changed models, and 17 had groups. 92 passed, 
 | --- | --- | --- |
 | 80033 | `access.revoked_served` | [An open bug](bug-stalled-replica-admits-revoked-gateway.md) |
 | 80005, 80012 | `liveness.abandoned`; the second also `whole.standbys_unused` | Not isolated. Both had `--dithered --models`, and three of their rounds ended 5 to 25 updates short beside idle sensors. It resembles [an open bug](bug-scarce-round-ends-one-update-short.md) |
-| 83009 | a timeout, and `saved.no_majority` | Adding a group took 255 s, beyond the stage's limit, at up to 70 s a step. The checker therefore did not know the new group. The one batch of 190 that we looked at was on two of its three disks before the receipt |
+| 83009 | a timeout, and `saved.no_majority` | Adding a group took 255 s, beyond the stage's limit, at up to 70 s a step. The checker therefore did not know the new group. All 190 reported batches were on two of its three disks before the receipt |
 
 ## Planted bugs
 

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from joulefed.protocol.messages import Accepted, Batch
 from joulefed.protocol.outcomes import RoundPhase
+from joulefed.storage.repair import LIVE_ROUND_COUNT
 from tests.faults.checker import find_violated_rules
 from tests.faults.harness import open_harness, record_outcomes, retry_until_available
 from tests.faults.injection import planted_bugs
@@ -131,6 +132,8 @@ async def test_missing_start_gate_is_reported(tmp_path, wait_for_violation):
 async def test_change_of_members_without_copying_is_reported(tmp_path, wait_for_violation, monkeypatch):
     monkeypatch.setattr(members, "UNINTERRUPTED_PROBABILITY", 1.0)
     async with start_with_bug(tmp_path, "skip_copying_for_new_members", max_inline_sums_bytes=1) as fault:
+        # A new replica's catch-up copies the newest rounds, so only an older batch shows the bug.
+        await fault.harness.wait_for_new_versions(LIVE_ROUND_COUNT)
         await members.add_replica(fault)
         await wait_for_violation(fault.harness, "saved.no_majority_after_change")
 
